@@ -20,6 +20,8 @@ const WEB_URLS = ["http://*/*", "https://*/*"];
 
 /** @type {Map<number, Tab>} If the service worker stops, the user is only asked again. */
 const tabs = new Map();
+/** @type {Map<number, Tab["acceptedSeverities"]>} Those of the tab of each incomplete download, by its ID. */
+const downloadAcceptances = new Map();
 
 /** @param {number} tabId */
 function getTab(tabId) {
@@ -417,6 +419,7 @@ chrome.downloads.onCreated.addListener(async (download) => {
     sources.length === 1 || tab.isAccepted(download.url, { status: "listed" });
   const tab = sources.find(isOwner)?.tab ?? new Tab(chrome.tabs.TAB_ID_NONE);
   const chain = knownChain ?? new RedirectChain(tab, download.url);
+  downloadAcceptances.set(download.id, chain.tab.acceptedSeverities);
   chain.hasEnded = true;
   chain.addUrl(download.finalUrl);
   chain.checkUrls();
@@ -441,6 +444,21 @@ chrome.downloads.onChanged.addListener(({ id, finalUrl: { previous = "", current
   const check = tab.checkNavigation({ url: current, caller: tab.opaqueCaller, isRedirect: true, isSubmission: false });
   Tab.addDownload(id, [[check]]);
 });
+
+// "Resume" causes no request of a tab either, and can follow the first verdict at any time.
+chrome.downloads.onChanged.addListener(async ({ id, state }) => {
+  const acceptedSeverities = downloadAcceptances.get(id) ?? new Map();
+  if (state?.current === "complete") downloadAcceptances.delete(id);
+  if (state?.previous !== "interrupted") return;
+  const [download] = await chrome.downloads.search({ id });
+  if (!download) return;
+  const tab = Object.assign(new Tab(chrome.tabs.TAB_ID_NONE), { acceptedSeverities });
+  const chain = new RedirectChain(tab, download.url);
+  chain.addUrl(download.finalUrl);
+  chain.checkUrls();
+  if (chain.checks.length > 0) Tab.addDownload(id, [chain.checks]);
+});
+chrome.downloads.onErased.addListener((id) => downloadAcceptances.delete(id));
 
 chrome.tabs.onActivated.addListener(({ tabId }) => tabs.get(tabId)?.warningTab.activateTab());
 // The cover can be in another window than its page.
