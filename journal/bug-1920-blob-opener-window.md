@@ -11,6 +11,7 @@ If several remain, only their common checks warn, and a download needs all. New 
 The `openerTabId` of `tabs.onCreated` was tried first. In Chromium 156 it names the active tab, also if another has called `open`.
 
 **Test.** The scenarios `blob_opener_window_gets_no_verdict` and `blob_opener_download_is_deleted`. `inferred_opener_window_gets_warning` shows that the verdict of an unrelated page does not apply.
+`sandboxed_blob_window_gets_no_verdict` has an opaque initiator, and is expected to fail.
 
 **Cost.** If several pages remain, the new tab counts as connected to each, with the remainder and the cost of [bug 1043](bug-1043-navigated-tab-escapes-verdict.md).
 A window with an opaque initiator still has no opener, and one whose first request is still running has none yet.

@@ -13,6 +13,6 @@ The extension receives the same events whichever page started it.
 Wrapping the methods everywhere would not help, since a frame that is still loading has no content script. Deleting the file regardless is bug 821, which loses the user's data.
 The debugger's `Page.downloadWillBegin` names the frame, but needs a session before the page's first script, and so a bar for every navigation.
 
-**Test.** The scenario `ambiguous_download_is_kept`. `inherited_click_keeps_download` is expected to fail.
+**Test.** The scenario `ambiguous_download_is_kept`. `inherited_click_keeps_download` is expected to fail, and so is `listed_page_image_download_is_kept`, whose PNG image stays although no other page is open.
 
 **Cost.** A second content script runs in every frame. A page can detect the extension by the two methods.
