@@ -8,4 +8,4 @@
 
 **Open.** No fix was attempted. Further rules for yielding have lost confirmed versions, in the attempt at [bug 1300](bug-1300-restarted-signers-split-history.md) and in [bug 2000](bug-2000-intact-stores-yield-to-old-disks.md).
 
-**Test.** The scenario `two_histories_block_restore` is expected to fail.
+**Test.** `known_issue_2044_*` in the simulator is expected to fail. The tester's script depends on the order in which the nodes connect.

@@ -10,4 +10,4 @@
 
 **Test.** The scenario `push_ignores_invalid_site_file`.
 
-**Cost.** None.
+**Cost.** An invalid `site.toml` of a backup or of another party in the same directory fails the push too, since nothing tells them apart (2306). The error names the file.

@@ -8,4 +8,4 @@
 
 **Open.** Yielding to the numbers alone is [bug 2000](bug-2000-intact-stores-yield-to-old-disks.md). No other fix was attempted.
 
-**Test.** The scenario `one_old_disk_blocks_refill` is expected to fail.
+**Test.** `known_issue_2206_*` in the simulator is expected to fail. The tester's script depends on which history the empty stores copy: in a later run, erasing the old disk alone did not help.

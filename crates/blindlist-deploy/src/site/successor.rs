@@ -1,6 +1,7 @@
 //! The next generation's site beside a publisher's own, and whether it has taken over the list.
 
 use std::cmp::Reverse;
+use std::collections::BTreeSet;
 use std::fs::{self, Permissions};
 use std::io;
 use std::net::{IpAddr, SocketAddr};
@@ -189,12 +190,16 @@ impl Site {
     /// confirmed changes since. Unless `needs_forwarding`, it fails only if such a generation has a publisher beside it.
     pub fn check_export_marker(&self, generation: u32, digest: Digest, needs_forwarding: bool) -> Result<(), ApiError> {
         let directory = self.directory.canonicalize().map_err(wrap_file_error("open", &self.directory))?;
-        let get_config_path = |number, index| {
+        let get_config_path = |directory: &Path, number, index| {
             Site::new(&directory.with_file_name(format!("g{number}"))).get_config_path(NodeId::new_publisher(index))
         };
-        let has_publisher = |number| get_config_path(number, 0).exists();
+        let has_publisher = |number| get_config_path(&directory, number, 0).exists();
         let nodes = (0..generation).rev().flat_map(|number| (0..MAX_PUBLISHERS).map(move |index| (number, index)));
-        let paths = Vec::from_iter(nodes.map(|(number, index)| get_config_path(number, index)));
+        // This site may be a symbolic link beside the earlier ones.
+        let link = std::path::absolute(&self.directory).map_err(wrap_file_error("open", &self.directory))?;
+        let paths =
+            nodes.flat_map(|(number, index)| [&directory, &link].map(|site| get_config_path(site, number, index)));
+        let paths = Vec::from_iter(BTreeSet::from_iter(paths.filter_map(|path| path.canonicalize().ok())));
         let has_tombstone = |marker: &[u8]| {
             let data_directories = paths.iter().filter_map(|path| Some(NodeFile::read(path).ok()?.data_directory));
             let mut directories = data_directories.chain([directory.clone()]);

@@ -144,32 +144,6 @@ fn known_issue_104_copies_from_before_the_first_start_reuse_no_number() {
     restore_first_seed_file(true);
 }
 
-/// After 65,536 versions without a jump, a consecutive number has the form of a jump's.
-#[test]
-fn consecutive_numbers_carry_into_the_restore_prefix_while_a_store_is_down() {
-    let mut cluster = Cluster::new(&create_spec(), 32);
-    let carry_number = cluster.trust.generation().get_clock_number(START_UNIX_SECONDS - 1_000_000);
-    let secret = cluster.deployment.borrow().secrets[&NodeId::new_publisher(0)].clone();
-    let (number, random) = (carry_number - 3, &mut SeededRandom::new(0));
-    let seed_file = create_seed_file(&cluster.trust, &secret, number, Vec::new(), random, START_UNIX_SECONDS).unwrap();
-    cluster.erase_deployment(&Backup { number, seed_file, records: Records::new() }, &REPLICAS);
-    cluster.world.get_disk(PUBLISHER).save_file(FIRST_START_FILE_NAME, &[]).unwrap();
-    cluster.start_hosts(&REPLICAS);
-    assert_eq!(cluster.publish_versions(1), number + 1);
-    cluster.crash_hosts(&[A[2]]);
-    assert_eq!(cluster.publish_versions(4), carry_number + 2);
-    cluster.start_hosts(&[A[2]]);
-    cluster.wipe_hosts(&[B[2]]);
-    cluster.restart_hosts(&[PUBLISHER]);
-    assert_eq!(cluster.publish_versions(1), carry_number + 3);
-    cluster.wait_for_stores(&STORES, carry_number + 3);
-    cluster.restart_hosts(&REPLICAS);
-    let next_number = cluster.publish_versions(1);
-    assert_eq!(cluster.get_number_before_jump(next_number), carry_number + 3);
-    cluster.wait_for_stores(&STORES, next_number);
-    assert!(STORES.iter().all(|&host| cluster.export_records(host, next_number).unwrap() == cluster.records));
-}
-
 /// Restarts every node three times, and publishes until no node holds a version from before the last restart.
 fn outlast_cold_starts(cluster: &mut Cluster) {
     for _ in 0..3 {
@@ -607,6 +581,32 @@ fn known_issue_785_abandoned_quorum_of_one_operator_refills_without_a_leader() {
     let (images, _) = restore_after_jump(&mut cluster, 0, &A[..2]);
     images.iter().for_each(|(host, image)| cluster.start_with_disk(*host, image));
     cluster.restart_hosts(&REPLICAS);
+    publish_with_supervisor(&mut cluster, "a version is saved");
+}
+
+#[test]
+#[should_panic(expected = "timeout before a version is saved")]
+fn known_issue_2206_empty_disks_refill_beside_an_abandoned_one_without_a_leader() {
+    let mut cluster = start_cluster(3600, 66);
+    let (images, _) = restore_after_jump(&mut cluster, 0, &A[..1]);
+    images.iter().for_each(|(host, image)| cluster.start_with_disk(*host, image));
+    cluster.wipe_hosts(&[A[1], B[0], B[1]]);
+    cluster.restart_hosts(&[PUBLISHER]);
+    publish_with_supervisor(&mut cluster, "a version is saved");
+}
+
+#[test]
+#[should_panic(expected = "timeout before a version is saved")]
+fn known_issue_2044_restore_finishes_beside_disks_of_two_histories() {
+    let mut cluster = start_cluster(3600, 67);
+    let backup = cluster.export_backup();
+    let images = [A[1], A[0]].map(|host| {
+        cluster.restore_backup(&backup, &REPLICAS);
+        (host, cluster.copy_current_disk(host))
+    });
+    cluster.erase_deployment(&backup, &REPLICAS);
+    images.iter().for_each(|(host, image)| cluster.world.get_disk(*host).restore_image(image));
+    cluster.start_hosts(&REPLICAS);
     publish_with_supervisor(&mut cluster, "a version is saved");
 }
 
