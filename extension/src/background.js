@@ -5,7 +5,6 @@ import { addReport, getReportKey, listRecentPages, retainPage, takeDownloadSourc
 import { canHaveExternalDocument } from "./external-documents.js";
 import { canDelete, loadPendingDownloads } from "./downloads.js";
 import { findCreators, findInitiators, findOpaqueInitiators, mergeCandidates, selectReferrer } from "./initiator.js";
-import { inferOpeners, inheritOpenerPages, recordEarlierPages } from "./opener.js";
 import { describeProtection } from "./protection.js";
 import { RedirectChain, findChain, isCheckable, isSameUrl } from "./redirect-chain.js";
 import { Tab, getOrigin } from "./tab.js";
@@ -96,20 +95,6 @@ function findCreatorChecks(tab, url, isTraversal) {
   return tab.getBlobChecks(url) ?? (isTraversal ? [[]] : findChecks());
 }
 
-/**
- * Infers the opener of `tab` at the end of its first navigation. An `onCreatedNavigationTarget` can follow the request.
- * @param {Tab} tab @param {string} url @param {number} [processId] Set if `url` has committed.
- */
-function resolveOpener(tab, url, processId) {
-  // The content script reports the origin of an empty document.
-  if (tab.hasCommitted || url.startsWith("about:")) return;
-  const isBlob = url.startsWith("blob:");
-  const origin = isBlob ? getOrigin(url) : tab.navigation?.hasUrl(url) ? tab.navigation.initiator : undefined;
-  const hasOrigin = origin !== undefined && getOrigin(url) === origin;
-  const pages = inferOpeners(tab, [...tabs.values()], origin, hasOrigin ? processId : undefined);
-  if (isBlob || processId === undefined) inheritOpenerPages(tab, pages, origin);
-}
-
 /** Checks the URL that the current document of `tab` has taken. @param {Tab} tab @param {string} url @param {string} [caller] */
 function checkDocumentUrl(tab, url, caller) {
   if (!isCheckable(url) || isSameUrl(tab.pageChecks.at(-1)?.url, url)) return;
@@ -130,8 +115,6 @@ function setEmptyDocumentOrigin(tab, origin) {
   tab.origin = origin;
   tab.previousPage = undefined;
   if (tab.activeWarning || !previousPage) return;
-  const openerPages = inferOpeners(tab, [...tabs.values()], origin, tab.processId);
-  if (openerPages.length > 0) return inheritOpenerPages(tab, openerPages, origin);
   tab.setOpenerChecks(findCreators(previousPage, origin, listRelatedPages(tab), listRecentPages(tab)));
 }
 
@@ -228,10 +211,6 @@ statusListeners.add(({ protection }) => {
   void chrome.action.setTitle({ title: `Blindlist: ${describeProtection(protection).title}` });
 });
 
-chrome.tabs.onCreated.addListener(({ id }) => {
-  if (id !== undefined) recordEarlierPages(getTab(id), [...tabs.values()]);
-});
-
 chrome.webNavigation.onCreatedNavigationTarget.addListener(({ tabId, sourceTabId, sourceFrameId, sourceProcessId }) => {
   getTab(tabId).processId ??= sourceProcessId;
   getTab(tabId).isOpenedByFrame = sourceFrameId !== 0;
@@ -288,7 +267,7 @@ chrome.webRequest.onBeforeRequest.addListener(
       chain = isNavigation
         ? (tab.navigation ?? startNavigation(tab, url))
         : new RedirectChain(tab, url).registerChain();
-      Object.assign(chain, { requestId, isPrerender, isNavigation, initiator, caller: getCaller(initiator) });
+      Object.assign(chain, { requestId, isPrerender, isNavigation, caller: getCaller(initiator) });
       if (isNavigation && initiator) chain.candidates = findInitiatorChecks(tab, url, chain.report, initiator);
     }
     chain.isSubmission ||= method !== "GET";
@@ -329,11 +308,7 @@ chrome.webRequest.onResponseStarted.addListener(
 chrome.webNavigation.onCommitted.addListener(
   ({ tabId, frameId, processId, url, transitionType, transitionQualifiers }) => {
     const tab = getTab(tabId);
-    if (frameId !== 0 && url.startsWith("blob:")) tab.canOpenWithoutEvent = true;
     if (frameId !== 0) return void (isCheckable(url) && tab.unreportedOrigins.add(getOrigin(url)));
-    // A restored or duplicated tab repeats the initiator of its history entry.
-    if (tab.hasCommitted || !["link", "form_submit"].includes(transitionType)) tab.earlierPages = [];
-    resolveOpener(tab, url, processId);
     const { isUnnamed } = tab.navigation?.startUrl === url ? tab.navigation.report : tab.navigationReport;
     const creators = findCreatorChecks(tab, url, transitionQualifiers.includes("forward_back"));
     retainPage(tab);
@@ -353,8 +328,6 @@ chrome.webNavigation.onCommitted.addListener(
     tab.processId = processId;
     tab.isObserved = isEmpty || url.startsWith(location.origin);
     tab.unreportedOrigins = new Set();
-    // A page from the back/forward cache has its earlier frames.
-    tab.canOpenWithoutEvent = url.startsWith("blob:") || transitionQualifiers.includes("forward_back");
     if (/^(file|data|chrome-extension):/.test(url) && !url.startsWith(location.origin)) addUnobservedPage(tab, url);
     tab.creators = creators.map((checks) => checks.filter(({ verdict }) => verdict?.status !== "not_listed"));
     tab.excludeDisconnectedPopups(url.startsWith("blob:") && Boolean(isUnnamed));
@@ -393,10 +366,7 @@ chrome.webNavigation.onHistoryStateUpdated.addListener(({ tabId, frameId, url })
 
 // A download also ends its navigation with an error.
 chrome.webNavigation.onErrorOccurred.addListener(({ tabId, frameId, url }) => {
-  // This event also reports that a document's loading was aborted.
-  if (tabs.has(tabId)) getTab(tabId).canOpenWithoutEvent = true;
   const tab = frameId === 0 ? tabs.get(tabId) : undefined;
-  if (tab) resolveOpener(tab, url);
   // A page that commits or navigates while the warning is loading cancels it.
   if (tab?.activeWarning && [tab.activeWarning.url, tab.activeWarning.blankUrl].includes(url))
     tab.openWarning(tab.activeWarning.warning);

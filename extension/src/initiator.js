@@ -8,12 +8,12 @@ import { Tab } from "./tab.js";
 const MAX_CANDIDATE_COUNT = 64;
 
 /** Returns whether `page` or one of its frames has `origin`. @param {DownloadSource} page @param {string} origin */
-export function hasPageOrigin(page, origin) {
+function hasPageOrigin(page, origin) {
   return page.origin === origin || page.unreportedOrigins.has(origin);
 }
 
 /** @param {Candidates} candidates */
-export function findCommonChecks(candidates) {
+function findCommonChecks(candidates) {
   return candidates[0].filter((check) => candidates.every((checks) => checks.includes(check)));
 }
 

@@ -34,8 +34,6 @@ export class RedirectChain {
   requestId;
   /** @type {string | undefined} Set if the initiator is known. */
   caller;
-  /** @type {string | undefined} The origin that `webRequest` has reported for it. */
-  initiator;
   /** Whether a hop had a method other than GET. */
   isSubmission = false;
   isPrerender = false;

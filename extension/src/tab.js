@@ -46,8 +46,6 @@ export class Tab {
   #blobChecks = new Map();
   /** @type {UrlCheck[]} The checks among `creators` that can prevent a deletion, but cause no warning. */
   #excludedChecks = [];
-  /** @type {UrlCheck[]} The `#excludedChecks` of the tab's openers. They outlast its commits. */
-  #inheritedExclusions = [];
   /** Whether the tab has committed a document. */
   hasCommitted = false;
   /** Whether the tab still has the empty document with which a page has opened it. */
@@ -62,12 +60,6 @@ export class Tab {
   isObserved = true;
   /** @type {Tab | undefined} */
   #opener;
-  /** @type {Tab[]} Replaces `#opener` if that is ambiguous. */
-  #possibleOpeners = [];
-  /** @type {DownloadSource[] | undefined} The pages that were open at the tab's creation, until its opener is known. */
-  earlierPages;
-  /** Whether the page may have a document whose new tabs cause no `onCreatedNavigationTarget`. */
-  canOpenWithoutEvent = false;
   /** Whether a document has had `window.opener`, which a `noopener` link does not set. */
   hasOpenerReference = false;
   /** @type {number | undefined} The document's renderer process. Pages of one origin that can reach each other share it. */
@@ -205,37 +197,22 @@ export class Tab {
 
   /** Makes this new tab a part of the page of `opener`, which can write into it until it commits a page. @param {Tab} opener */
   setOpener(opener) {
-    this.earlierPages = [];
-    this.connectOpeners([opener]);
-    this.inheritPage(opener.getDownloadSource());
-  }
-
-  /** Records that one of `openers` has opened this tab. @param {Tab[]} openers */
-  connectOpeners(openers) {
-    const [{ groupId, contextGroupId }] = openers;
-    this.groupId = groupId;
-    if (openers.length > 1) this.#possibleOpeners = openers;
-    else this.#opener = openers[0];
-    const hasOneContextGroup = openers.every((opener) => opener.contextGroupId === contextGroupId);
-    this.contextGroupId = hasOneContextGroup ? contextGroupId : undefined;
-    const exclusions = openers.flatMap((opener) => [...opener.#excludedChecks, ...opener.#inheritedExclusions]);
-    this.#inheritedExclusions = [...new Set(exclusions)];
-  }
-
-  /** Makes the tab's initial document a part of its opener's page. @param {DownloadSource} page */
-  inheritPage({ candidates, origin, unreportedOrigins }) {
+    this.groupId = opener.groupId;
+    this.#opener = opener;
+    this.contextGroupId = opener.contextGroupId;
+    const { candidates } = opener.getDownloadSource();
     this.isInitial = this.pageChecks.length === 0;
-    this.origin ??= origin;
+    this.origin ??= opener.origin;
     this.setOpenerChecks(candidates);
     // The tab's first request can precede its creation event.
     if (this.navigation) this.navigation.candidates = candidates;
-    unreportedOrigins.forEach((origin) => this.unreportedOrigins.add(origin));
+    opener.unreportedOrigins.forEach((origin) => this.unreportedOrigins.add(origin));
     this.addEmptyDocument();
   }
 
   /** @param {Tab} other */
   isOpenedBy(other) {
-    return this.#opener === other || this.#possibleOpeners.includes(other);
+    return this.#opener === other;
   }
 
   /** @param {Tab} other */
@@ -302,17 +279,17 @@ export class Tab {
     const { url, caller, isRedirect, isSubmission } = check;
     if (this.isClosed || !this.openerChecks.includes(check) || this.pageChecks.some((own) => own.url === url)) return;
     if (getSeverity(verdict) <= Severity.UNCHECKED || check.tab.isAccepted(url, verdict)) return;
-    if (this.#excludedChecks.includes(check) || this.#inheritedExclusions.includes(check)) return;
+    if (this.#excludedChecks.includes(check)) return;
     const inheritedCheck = this.checkNavigation({ url, caller, isRedirect, isSubmission });
     this.setPageChecks([Object.assign(inheritedCheck, { isInherited: true }), ...this.pageChecks]);
   }
 
   /** @returns {DownloadSource} */
   getDownloadSource() {
-    const { origin, processId, isInitial, isObserved, canOpenWithoutEvent, unreportedOrigins } = this;
+    const { origin, processId, isInitial, isObserved, unreportedOrigins } = this;
     const ownChecks = this.pageChecks.filter(({ isInherited }) => !isInherited);
     const candidates = this.creators.map((checks) => [...checks, ...ownChecks]);
-    return { tab: this, candidates, origin, processId, isInitial, isObserved, canOpenWithoutEvent, unreportedOrigins };
+    return { tab: this, candidates, origin, processId, isInitial, isObserved, unreportedOrigins };
   }
 
   /** Consumes `navigationReport`, which is no evidence for a later navigation. */

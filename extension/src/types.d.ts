@@ -86,7 +86,6 @@ interface DownloadSource {
   processId: number | undefined;
   isInitial: boolean;
   isObserved: boolean;
-  canOpenWithoutEvent: boolean;
   unreportedOrigins: Set<string>;
 }
 

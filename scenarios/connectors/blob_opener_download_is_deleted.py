@@ -1,3 +1,4 @@
+# expected-failure: 1921
 # variant: --ambiguous
 # variant: --stopped
 """CLI18: the file of an unlisted page's blob: document is deleted if it targets a window with a listed page of its origin.

@@ -1,3 +1,4 @@
+# expected-failure: 1920
 # variant: --download
 # variant: --frame
 """CLI18: a window that a listed page's blob: document opens gets no verdict.

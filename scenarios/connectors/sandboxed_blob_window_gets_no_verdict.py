@@ -1,17 +1,16 @@
 # expected-failure: 1920
 """CLI18: a window that a sandboxed blob: frame of a listed page opens and writes gets no verdict.
 
---control: the frame has `allow-same-origin`, so that its origin is not opaque.
+--control: the frame has `srcdoc` instead of a blob: URL.
 """
 
 from common import IS_CONTROL, DelayedVerdictTest, run_isolated, wait_until
 
-SANDBOX = "allow-scripts allow-popups allow-popups-to-escape-sandbox" + (" allow-same-origin" if IS_CONTROL else "")
+HTML = """'<script>onload = () => open().document.write("<title>Login</title>")</script>'"""
+SOURCE = f"srcdoc: {HTML}" if IS_CONTROL else f"src: URL.createObjectURL(new Blob([{HTML}], {{type: 'text/html'}}))"
 FRAME_SCRIPT = f"""void document.body.append(Object.assign(document.createElement('iframe'), {{
-    sandbox: '{SANDBOX}',
-    src: URL.createObjectURL(new Blob(
-        ['<script>onload = () => open().document.write("<title>Login</title>")</script>'], {{type: 'text/html'}},
-    )),
+    sandbox: 'allow-scripts allow-popups allow-popups-to-escape-sandbox',
+    {SOURCE},
 }}))"""
 
 
