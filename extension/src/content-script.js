@@ -54,7 +54,14 @@ function reportLink(event) {
 /** @param {Event} event */
 function recordClick(event) {
   const link = findLink(event);
-  if (link && currentClicks.push({ event, link }) === 1) setTimeout(() => currentClicks.splice(0));
+  if (!link || currentClicks.push({ event, link }) > 1) return;
+  // The page could cancel a timer, since all worlds share the timer IDs.
+  const { port1, port2 } = new MessageChannel();
+  port1.onmessage = () => {
+    currentClicks.splice(0);
+    port1.close();
+  };
+  port2.postMessage(null);
 }
 
 /** The report of a cancelled navigation is no evidence for another page's navigation to the same URL. */
