@@ -475,20 +475,21 @@ One file for each key decision: the problem, the options with their numbers, wha
 - [Bug 1902: a next publisher on a full disk did not invalidate the export](bug-1902-full-disk-hides-refill.md)
 - [Bug 1903: Unicode spaces or angle brackets in a remark kept a withdrawn entry listed](bug-1903-space-in-remark-keeps-listing.md)
 - [Bug 1904: a revocation missed a replaced key if two sites gave the hosts each other's names](bug-1904-exchanged-names-keep-earlier-key.md)
-- [Bug 1920: a window that a `blob:` document opened had no opener for the extension (also 1921)](bug-1920-blob-opener-window.md)
+- [Bug 1920: a window that a `blob:` document opens has no opener for the extension (also 1921, 2266)](bug-1920-blob-opener-window.md)
 - [Bug 1922: some links of a listed sandboxed popup kept their file](bug-1922-sandboxed-link-keeps-download.md)
 - [Bug 1923: the document of a listed popup that had closed kept its download (also 2101)](bug-1923-closed-popup-document-keeps-download.md)
 - [Bug 1924: a listed popup that clears its opener's name loads a document there without a warning](bug-1924-cleared-name-document.md)
 - [Bug 2000: intact stores abandoned a confirmed version for old disks with higher numbers](bug-2000-intact-stores-yield-to-old-disks.md)
 - [Bug 2001: a lost version's manifest blocked a frontend's prefilter deltas](bug-2001-lost-manifest-blocks-lane-deltas.md)
 - [Bug 2002: `status` let a frontend stop while slots were in flight only there](bug-2002-approved-restart-loses-slots.md)
-- [Bug 2020: a client that needs endpoints lost both operators when it followed an offered directory](bug-2020-offered-directory-lacks-endpoints.md)
+- [Bug 2020: a client that needs endpoints loses both operators when it follows an offered directory](bug-2020-offered-directory-lacks-endpoints.md)
 - [Bug 2021: retries of a small damaged delta exhaust an unused budget](bug-2021-small-damaged-delta-exhausts-budget.md)
 - [Bug 2022: Safe Browsing v5 answered a long search of Google's Python client with 404](bug-2022-method-override-is-rejected.md)
 - [Bug 2023: an agent without links noticed no change of network](bug-2023-agent-without-links-misses-network-change.md)
 - [Bug 2024: a listed download stays if the last incognito window closes before the verdict](bug-2024-closed-incognito-window.md)
 - [Bug 2025: a redirect within a domain or range of `NO_PROXY` goes to the proxy](bug-2025-no-proxy-ignores-redirect-target.md)
-- [Bug 2026: a client that had begun a damaged snapshot ignored a newer, intact one](bug-2026-damaged-snapshot-hides-newer-one.md)
+- [Bug 2026: a client that has begun a damaged snapshot ignores a newer, intact one](bug-2026-damaged-snapshot-hides-newer-one.md)
+- [Bug 2027: "Resume" fetched a URL that had been listed since the first attempt, without a check](bug-2027-resumed-download-uses-old-verdict.md)
 - [Bug 2040: a line break or bullet before a threat cancelled a listing](bug-2040-threat-after-line-break.md)
 - [Bug 2041: a replaced address misled the check for missed keys (also 2042)](bug-2041-replaced-address-misleads-push.md)
 - [Bug 2043: an unused site took the export for a later generation](bug-2043-export-marks-unused-generation.md)
@@ -505,4 +506,18 @@ One file for each key decision: the problem, the options with their numbers, wha
 - [Bug 2200: revocations compared a key with its host's present address (also 2201 to 2204)](bug-2200-ledger-lacks-addresses.md)
 - [Bug 2205: a site that returned to its host accepted an export from before its removal](bug-2205-returning-site-accepts-old-export.md)
 - [Bug 2206: one old disk stops the refill of three empty ones (open)](bug-2206-one-old-disk-blocks-refill.md)
+- [Bug 2220: `no malware, phishing or spam` did not withdraw its entry](bug-2220-negated-enumeration-keeps-listing.md)
+- [Bug 2221: a held file confirmed itself when it was parsed again](bug-2221-held-file-confirms-itself.md)
+- [Bug 2222: one late `non-delivery scam` refused the whole feed](bug-2222-negated-other-word-refuses-feed.md)
+- [Bug 2223: `allow HOST` failed for a feed that grows every few seconds](bug-2223-allow-fails-for-growing-feed.md)
 - [Bug 2224: a failover moved the forwarding to an unused generation](bug-2224-standby-forwards-to-unused-generation.md)
+- [Bug 2240: a multipath route looked like a constant change of network](bug-2240-multipath-route-cancels-downloads.md)
+- [Bug 2241: one operator could mark a device with a host name, and recognize it on its next network](bug-2241-offered-endpoint-outlasts-links.md)
+- [Bug 2242: a mirror's brief failure discarded a begun snapshot](bug-2242-brief-failure-discards-begun-snapshot.md)
+- [Bug 2260: an inferred opener got an unrelated page's file deleted (also 2261, 2262)](bug-2260-inferred-opener.md)
+- [Bug 2263: a page could cancel the timer that discards its clicks](bug-2263-cleared-click-timer.md)
+- [Bug 2264: a sandboxed popup keeps its link's file if a listener clicks another link](bug-2264-nested-click-keeps-download.md)
+- [Bug 2265: a listed page keeps any unreported `data:` file that starts like a PNG image](bug-2265-png-prefix-keeps-download.md)
+- [Bug 2280: `https://a.test/my payload` also listed `a.test/my`](bug-2280-word-of-path-read-as-label.md)
+- [Bug 2300: a signature hides a missed key of a host that has moved (open; also 2301, 2305)](bug-2300-moved-host-hides-missed-revocation.md)
+- [Bug 2302: `init seed` found no old publisher beside a linked site (also 2303, 2304)](bug-2302-linked-site-finds-no-publisher.md)

@@ -28,5 +28,6 @@ for site in g1 g2; do
     print_log "signature of $site: exit status $?; $(grep -i revo sign.log)"
 done
 key=$(sed -nE 's/^verifying_key = "(.*)"/\1/p' a/g2/requests/a-store-1.toml)
+[[ -n $key ]] && grep -q '^revoked_keys' a/g2/key-ledger.toml || fail_harness "the request or the ledger has another format"
 sed -n '/^revoked_keys/,/]/p' a/g2/key-ledger.toml | grep -q "${key:0:16}" || report_pass "the key of a-store-1 in generation 2 is not revoked"
 report_bug "a-1 has never been revoked, but the signature of generation 2 has revoked its keys"
