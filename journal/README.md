@@ -521,3 +521,5 @@ One file for each key decision: the problem, the options with their numbers, wha
 - [Bug 2280: `https://a.test/my payload` also listed `a.test/my`](bug-2280-word-of-path-read-as-label.md)
 - [Bug 2300: a signature hides a missed key of a host that has moved (open; also 2301, 2305)](bug-2300-moved-host-hides-missed-revocation.md)
 - [Bug 2302: `init seed` found no old publisher beside a linked site (also 2303, 2304)](bug-2302-linked-site-finds-no-publisher.md)
+- [Bug 2340: a multipath host keeps its links when its other uplink changes (open)](bug-2340-multipath-uplink-keeps-links.md)
+- [Bug 2341: a cut download confirmed an equal one after a change of settings](bug-2341-held-download-confirms-itself.md)

@@ -133,10 +133,17 @@ impl FeedState {
     }
 
     /// Decides what `file` may change, and records it with any hold.
-    pub(crate) fn guard_file(&mut self, file: &ParsedFile, difference: &FeedDifference) -> Verdict {
+    /// With `has_other_settings` it confirms no held file, since its differences may be those of the settings.
+    pub(crate) fn guard_file(
+        &mut self,
+        file: &ParsedFile,
+        difference: &FeedDifference,
+        has_other_settings: bool,
+    ) -> Verdict {
         let comparison = self.create_comparison(file, difference);
         let Comparison { previous_count, entry_count, was_terminated, is_rolling_window, .. } = comparison;
-        let (has_held_size, reaches_held_end) = self.compare_with_held_file(file, difference);
+        let (has_held_size, reaches_held_end) =
+            if has_other_settings { (false, false) } else { self.compare_with_held_file(file, difference) };
         let (is_line_held, is_fall) = (self.is_last_line_held(file, difference), comparison.get_fall() > FEW_ENTRIES);
 
         // A size limit cuts every download to the same size, so that does not explain the loss of a usual ending.

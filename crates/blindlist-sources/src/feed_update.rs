@@ -243,6 +243,7 @@ impl Sources<'_> {
             let next_id = catalog.feeds.values().map(|feed| feed.id + 1).max().unwrap_or(0);
             let history = catalog.removed_feeds.remove(name).unwrap_or_default();
             let feed = catalog.feeds.entry(name.clone()).or_insert_with(|| FeedState::new(next_id, history));
+            let has_other_settings = action.get_file().is_some_and(|file| feed.history.has_other_settings(file));
             if let Some(file) = action.get_file() {
                 feed.history.record_settings(file);
                 feed.convert_earlier_flags(file);
@@ -250,7 +251,7 @@ impl Sources<'_> {
             let mut verdict = Verdict::ACCEPTED;
             match action {
                 FeedAction::Import(file) => {
-                    verdict = feed.guard_file(file, difference);
+                    verdict = feed.guard_file(file, difference, has_other_settings);
                 }
                 FeedAction::Accept(file) | FeedAction::Adopt(file) => {
                     feed.recent_files.clear();

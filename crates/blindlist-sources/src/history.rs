@@ -79,6 +79,11 @@ impl FeedHistory {
         }
     }
 
+    /// Returns whether the last import had other settings than `file`. An earlier release has recorded none.
+    pub fn has_other_settings(&self, file: &ParsedFile) -> bool {
+        self.settings != SettingsVersion::default() && self.settings.digest != file.settings.digest
+    }
+
     /// Records the settings of an imported `file`.
     pub fn record_settings(&mut self, file: &ParsedFile) {
         let modification_time =
@@ -172,6 +177,6 @@ mod tests {
         (feed.ending.entry_count, feed.ending.truncation) = (200, Some(Truncation::new(None, true)));
         feed.history = FeedHistory::from_earlier_state(&feed);
         let difference = FeedDifference { shared_count: 195, missing_count: 5, ..FeedDifference::default() };
-        assert!(!feed.guard_file(&file, &difference).may_remove);
+        assert!(!feed.guard_file(&file, &difference, false).may_remove);
     }
 }
