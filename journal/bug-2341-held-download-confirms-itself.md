@@ -6,8 +6,8 @@
 
 **Cause.** That fix compared bytes, and the entries that a wider `row_filter` had added counted as the file's.
 
-**Fix.** The first import with other settings confirms no held file.
+**Fix.** The first import with other settings confirms no held file, and no held last line, as a second reader added.
 
-**Test.** The scenario `held_download_confirms_itself`.
+**Test.** The scenario `held_download_confirms_itself`, and `held_last_line_is_not_confirmed_by_an_import_with_other_settings`.
 
 **Cost.** A real fall waits for one more file if the settings change during its hold.

@@ -38,4 +38,15 @@ A third had three runs each:
 Only the workers' ranges do not overlap. The cause was not examined; `load` runs about 2 s longer, and the workers scan throughout. The median wait for a listed URL was 4.8 to 5.1 s before, and 4.9 to 5.1 s after.
 No run had a wrong answer, a refusal or a missed slot.
 
+A fourth had three runs each, on a host whose other load fell from run to run:
+
+| Processes | a0def54 | a9b12a0 | Change of the median |
+|---|---|---|---|
+| Workers | 266.1, 245.0, 210.2 | 259.9, 236.4, 215.7 | -4% |
+| Frontends | 10.57, 9.92, 7.63 | 11.40, 9.94, 8.79 | 0% |
+| Clients | 28.2, 26.1, 19.9 | 31.7, 27.9, 25.1 | +7% |
+
+The ranges overlap in every row, but frontends and clients took longer in each pair of runs: by 0% to 15%, and by 7% to 26%. The median wait for a listed URL was 5.0 to 5.2 s before, and 5.1 s after.
+No run had a wrong answer, a refusal or a missed slot.
+
 This load is far below saturation, on a sixteenth of the planned list. The capacity at 16 million records was not measured again.

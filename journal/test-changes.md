@@ -281,3 +281,12 @@ Independent testers of the fixes after b996226 read these:
 | The fuzz recording's jump has no changes | As strict, but it no longer has a jump with changes |
 | `second_first_version_of_a_generation_is_numbered_above_the_lost_versions` expects that both starts jump | **Weaker** for bug 781: only its assertion on the message still checks the number that `init seed` signs |
 | The response checker and `audit` accepted a padded reply | **Weaker**. **Restored**, with the fix of bug 409 undone |
+
+A reader who wrote none of them compared the changes from e987cbe to 9672eea:
+
+| Change | Verdict |
+|---|---|
+| `second_first_version_of_a_generation_is_numbered_above_the_lost_versions` checks the number that `init seed` signs | Stricter. A wait that this had added is removed again |
+| `seed_clock_repeats_restore_number` seeds again if `init push` refuses a repeated seed | **Narrower**: at an offset of an hour it now tests the refusal. Only its new variant, at 50 s, restores such a file. Both fail on e987cbe |
+| The expected failures of bugs 1627, 1801, 1803, 1862, 1901, 1904 and 1922 to 1924 must pass | Stricter |
+| The new `allow_fails_for_growing_feed` and `reused_address_revokes_other_host` passed if their commands failed otherwise | Weak. They now check those commands |

@@ -26,6 +26,7 @@ for site in g1 g2; do
     sleep 1
     sign_offline a &>sign.log
     print_log "signature of $site: exit status $?; $(grep -i revo sign.log)"
+    grep -qE 'signed key|are signed' sign.log || fail_harness "the signature of $site has signed no key"
 done
 key=$(sed -nE 's/^verifying_key = "(.*)"/\1/p' a/g2/requests/a-store-1.toml)
 [[ -n $key ]] && grep -q '^revoked_keys' a/g2/key-ledger.toml || fail_harness "the request or the ledger has another format"

@@ -24,7 +24,7 @@ def run_case(cluster: Cluster, is_control: bool) -> tuple[bool, str]:
     threading.Thread(target=append_lines, daemon=True).start()
     results = [cluster.log_command("allow", host, check=False) for host in hosts[:5]]
     stop_event.set()
-    failure_count = sum("is not imported" in result.stderr for result in results)
+    failure_count = sum(result.returncode != 0 for result in results)
     return failure_count > 0, f"{failure_count} of 5 commands have failed; faults={cluster.get_faults()}"
 
 

@@ -115,7 +115,7 @@ impl FeedState {
         (has_same_size, reaches_held_end && (has_same_size || entry_count > held_count))
     }
 
-    fn is_last_line_held(&self, file: &ParsedFile, difference: &FeedDifference) -> bool {
+    fn is_last_line_held(&self, file: &ParsedFile, difference: &FeedDifference, has_other_settings: bool) -> bool {
         let (ending, entry_count) = (self.ending, file.version.entry_count);
         // Two transfers of different contents do not stop in the same text.
         let is_repeated = match self.history.held_file {
@@ -129,7 +129,8 @@ impl FeedState {
         };
         let is_short_first_file =
             self.get_accepted_count() == 0 && !ending.is_terminated && entry_count <= SHORT_LIST_ENTRIES;
-        difference.is_last_line_new && (!is_repeated || self.is_last_imported_file(file)) && !is_short_first_file
+        let is_confirmed = is_repeated && !has_other_settings && !self.is_last_imported_file(file);
+        difference.is_last_line_new && !is_confirmed && !is_short_first_file
     }
 
     /// Decides what `file` may change, and records it with any hold.
@@ -144,7 +145,8 @@ impl FeedState {
         let Comparison { previous_count, entry_count, was_terminated, is_rolling_window, .. } = comparison;
         let (has_held_size, reaches_held_end) =
             if has_other_settings { (false, false) } else { self.compare_with_held_file(file, difference) };
-        let (is_line_held, is_fall) = (self.is_last_line_held(file, difference), comparison.get_fall() > FEW_ENTRIES);
+        let (is_line_held, is_fall) =
+            (self.is_last_line_held(file, difference, has_other_settings), comparison.get_fall() > FEW_ENTRIES);
 
         // A size limit cuts every download to the same size, so that does not explain the loss of a usual ending.
         let ends_within_line =

@@ -301,13 +301,18 @@ fn held_file_is_not_confirmed_by_an_import_with_other_settings() {
 
 #[test]
 fn held_last_line_is_not_confirmed_by_an_import_with_other_settings() {
-    let publisher = Publisher::new();
-    let rows = String::from_iter((0..200).map(|index| format!("new,a{index}.example\n")));
-    publisher.write_file("feeds.toml", "[feed]\nrow_filter = ['status=new']\n");
-    let feed = format!("status,url\nopen,extra.example\n{rows}new,https://docs.example");
-    assert_eq!(publisher.update_feed("feed", feed), "truncated");
-    publisher.write_file("feeds.toml", "[feed]\nrow_filter = ['status=new,open']\n");
-    publisher.watcher.poll_directory();
-    assert!(publisher.is_listed("extra.example/"));
-    assert!(!publisher.is_listed("docs.example/"));
+    for is_downloaded_again in [false, true] {
+        let publisher = Publisher::new();
+        let rows = String::from_iter((0..200).map(|index| format!("new,a{index}.example\n")));
+        publisher.write_file("feeds.toml", "[feed]\nrow_filter = ['status=new']\n");
+        let feed = format!("status,url\nopen,extra.example\n{rows}new,https://docs.example");
+        assert_eq!(publisher.update_feed("feed", &feed), "truncated");
+        publisher.write_file("feeds.toml", "[feed]\nrow_filter = ['status=new,open']\n");
+        if is_downloaded_again {
+            publisher.write_file("feed", format!("# generated at 12:10\n{feed}"));
+        }
+        publisher.watcher.poll_directory();
+        assert!(publisher.is_listed("extra.example/"));
+        assert!(!publisher.is_listed("docs.example/"), "is_downloaded_again={is_downloaded_again}");
+    }
 }

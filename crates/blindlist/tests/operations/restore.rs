@@ -1,5 +1,7 @@
 //! The commands of a backup, a restore and a new generation either have their effect or fail.
 
+use blindlist_protocol::get_restore_prefix;
+
 use crate::harness::wait_until;
 use crate::rehearsal::{Rehearsal, SMALL_PLAN, get_commands};
 
@@ -42,12 +44,13 @@ fn second_first_version_of_a_generation_is_numbered_above_the_lost_versions() {
     };
     let lost_number = publish_version();
     rehearsal.run_script(ERASE_DATA).expect_exit_code(0);
-    // Numbers have the clock's resolution.
-    rehearsal.run_script("sleep 1").expect_exit_code(0);
     let outcome = rehearsal.run_sections(&["Sign the first version", "Start the servers"]);
     let (_, text) = outcome.stderr.split_once("signed version ").unwrap();
     let signed_number: u64 = text.split(' ').next().unwrap().parse().unwrap();
-    assert!(signed_number >= lost_number + (1 << 15), "lost_number={lost_number} {outcome:?}");
+    assert!(
+        get_restore_prefix(signed_number) >= get_restore_prefix(lost_number),
+        "lost_number={lost_number} {outcome:?}"
+    );
     assert!(lost_number > 1 << 32 && publish_version() >= lost_number + (1 << 15), "lost_number={lost_number}");
 }
 
