@@ -523,3 +523,5 @@ One file for each key decision: the problem, the options with their numbers, wha
 - [Bug 2302: `init seed` found no old publisher beside a linked site (also 2303, 2304)](bug-2302-linked-site-finds-no-publisher.md)
 - [Bug 2340: a multipath host keeps its links when its other uplink changes (open)](bug-2340-multipath-uplink-keeps-links.md)
 - [Bug 2341: a cut download confirmed an equal one after a change of settings](bug-2341-held-download-confirms-itself.md)
+- [Bug 2342: `init seed` accepts an old export if `--dir` names the target of a linked site (open)](bug-2342-link-target-accepts-old-export.md)
+- [Bug 2343: `allow HOST` misses a narrower entry if two downloads overlap its searches (open)](bug-2343-allow-searches-two-partial-downloads.md)

@@ -46,26 +46,36 @@ Each tester ran the real programs as separate processes. The finds have their ow
 | Fixes of 1800, 1803, 1821 to 1825 and 1840, for 20 minutes | dafbb20 | 1900 to 1905 | Every procedure of the keys. It only read the fixes of 1802, 1820 and 1826. |
 | Fixes of 1860 to 1863, for 20 minutes | de3a977 | 1920 to 1924 | No false warning in 7 cases. It only read the fixes of 1620 to 1622, 1625 and 1864. |
 | The fix of 1881, for 20 minutes | d9fab14 | None | 843 answers in 25 rounds of faults |
+| The core, with a checked record of requests | e987cbe | 2000 to 2002 | No wrong or stale answer in about 209,000 checks at the 30 s tick; 400 rounds of store faults. Ten further runs failed like bug 2001, and seven timed out on a slow disk. Rolling restarts had 14 to 26 timeouts of accepted checks, which were not traced. `small` broke timing rules at a load average of 250 to 600. |
+| Clients and connectors, and the fixes of 1620, 1621 and 1625 | e987cbe | 2020 to 2027 | 20,863 checks through 20 cold starts; client state of 0.2.0 and a0def54 |
+| The operator's tools, and the fixes of 1505, 1641, 1802, 1820, 1826 and 1900 to 1905 | e987cbe | 2040 to 2046 | 119 random restores lost no data; 543 random changes left both generations equal; two upgrades from a0def54 |
+| Fixes of 1803, 1901, 1904, 2000 and 2041 | d1cce07 | 2200 to 2206 | Nine second seeds; 25 combinations of old, empty and stopped nodes. It only read the change of the median. |
+| Fixes of 1801, 2040, 2043, 2120, 2121 and 2140 to 2143, for 20 minutes | cee15c6 | 2220 to 2224 | 88 sample files, as with a0def54. It only read the fixes of 2121 and 2140. |
+| Fixes of 1627, 2020, 2022, 2023 and 2026, for 25 minutes | cee15c6 | 2240 to 2242 | 24 agents beside four faults of a mirror; 22 forms of a request |
+| Fixes of the extension, for 20 minutes | ef60556 | 2260 to 2266 | 12 innocent windows got no warning. It only read the fixes of 1923 and 1924. |
+| Fixes of 2045, 2046 and 2200 to 2205 | c0131e4 | 2300 to 2306 | Three moves after an upgrade from a0def54; nine first seeds |
+| A checked record of requests, and the fixes of 2001, 2002, 2221, 2223, 2224, 2240, 2280 and 2303 | a9b12a0 | 2340 to 2343 | Every rule in 293,062 checks at the 30 s tick, through faults, a rolling restart and two restores. In 188,133 checks at short ticks, 43 accepted ones timed out at overloaded agents, as in bug 843. The checker found 34 of 36 planted faults under their own rule, and missed "the previous version". The fixes of 2001 and 2002 got no targeted test. |
 
-The fixes of 1900, 1902, 1903 and 1905 have had no new tester. The fixes of 406 to 409, 510 to 512, 515, 761 and 763 were read by a new tester, but got no targeted test.
+The fixes of 2027, 2263 and 2341 have had no new tester. The fixes of 406 to 409, 510 to 512, 515, 761 and 763 were read by a new tester, but got no targeted test.
 
 ## Leads
 
-- Confirmed: a gzip cut between members, a mismatched feed state, bug 401 with other keys, the clock step, the read-only disk and odd Safe Browsing values. The navigation flood gave bug 734, and other leads bugs 901 to 905, 921 and 922.
-- Not reproduced: lost slots in a rolling restart (60,575 of 60,575 on time).
+- Confirmed: a gzip cut between members, a mismatched feed state, bug 401 with other keys, the clock step, the read-only disk and odd Safe Browsing values. The navigation flood gave bug 734, and other leads bugs 901 to 905, 921, 922, 2000, 2023, 2046, 2100, 2120, 2121 and 2140 to 2143.
+- Not reproduced: lost slots in a rolling restart (60,575 of 60,575 on time), until bug 2002; `too_many_lookups` after cold starts beside a current mirror, at a 5 s tick.
+- Consecutive numbers reach a multiple of 65,536 after 227 days without a cold start. With that period patched to 256, simulated stores and a publisher passed it with a dead store, an empty disk and restarts. No test has clients there.
 - At a round trip of 900 ms the checks at an agent's start are refused, after the documented 2.8 s. One caller's lookup ends all local answers from a retired prefilter, which is the cost of bug 202.
-- Seen once or only read: `URL,SOCIAL_ENGINEERING` in a plain list stays unlisted; one revoked key request blocks `init sign`;
-  an agent without links is never told of a change of network.
 - Only read: concurrent `init push --seed` reports a running node;
   a restore in which one operator saves the jump and the other adopts a survivor's history; a restart of the extension's service worker relates all tabs.
-- Seen by testers of b996226 and later: `too_many_lookups` after repeated cold starts, perhaps because a jump resets `filter_expiry`; 26 of 27,632 late ticks on a stream in `small`;
-  with wrong clocks, two intact stores once yielded to complete old disks and their publisher; six stores from before a jump that the backup includes wait beside an intact publisher;
+- Seen by testers of b996226 and later: 26 of 27,632 late ticks on a stream in `small`;
+  six stores from before a jump that the backup includes wait beside an intact publisher;
   a simulated pool lost 18 of 8,389 slots when workers paused at the shortest reply timeout.
-- Seen once: a stale report of a synthetic click got an unlisted file with that URL deleted.
-- Only read there: with only removed feeds, the `feeds reset` that `allow` suggests also removes the first list; an unreadable `g2/exported` may fail every forwarded change;
-  a truncated `site.toml` of another generation is skipped silently; since the fix of bug 104, every restore from a first seed file falls under bug 785; `export` marks an unseeded `g2` while changes go to `g3`.
-- Not tried: systemd may create `/var/lib/blindlist/g1` as root; `allow` ignores a failed poll; prefilter ranges before a jump never merge;
-  `safe: no (phishing)` may refuse a feed; a stream once sent three 50 ms ticks together; "Save page" may report another size than its file has; the Safe Browsing endpoint once closed a connection on saturated CPUs.
+- Only read there: since the fix of bug 104, every restore from a first seed file falls under bug 785.
+- From testers of e987cbe and later, not tried: a restore of a backup from before an export may end the forwarding; an unseeded `g2` of a0def54 may fail every change after the upgrade;
+  `--without-forwarding` skips the rule that an export seeds once; a revocation may skip a replaced key whose recorded address is old; missed keys that have expired count towards the statement's limit;
+  Safe Browsing ignores a request's `Content-Encoding`, and one contrived gzip body lost its first URL; a client's socket may stay IPv4-only after a later directory;
+  `status` ignores a frontend's clients that have joined within the last deadline.
+- Not tried: systemd may create `/var/lib/blindlist/g1` as root; prefilter ranges before a jump never merge;
+  a stream once sent three 50 ms ticks together; "Save page" may report another size than its file has; the Safe Browsing endpoint once closed a connection on saturated CPUs.
 - Untested: an operator that forges protocol messages, and real systemd and SSH.
 
 Once, three scenarios of the stores timed out in `publish` together, on a saturated machine that was also compiling. All three ended within 4 ms of each other, which suggests a stalled disk.
@@ -84,7 +94,10 @@ They then gave their expected results in 5 of 5 and 2 of 2 runs, unchanged. The 
 
 ## The testers' original scripts
 
-The 130 scripts that showed the bugs of a0def54 ran once, unchanged, on a debug build of 008352b: nine at a time, on 20 shared CPUs. 125 held.
+The 130 scripts that showed the bugs of a0def54 ran unchanged on a debug build of a9b12a0: seven at a time, on 16 CPUs. 127 held.
+Three of those first lacked `numpy`, and then held. The others are `response_size_after_restart`, `known_13_dead_store_beside_standby` and `cancel_ignored_after_move`, as below.
+The controls of the first 103 ran on 0b9fd41, four at a time on six CPUs; the others were not run. Two failed in their harness and held when repeated: `faketime` found an existing semaphore, and `download_kept_after_second_check` got no warning within 20 s, for an unknown reason.
+An earlier run on 008352b, nine at a time on 20 shared CPUs, had these five failures:
 
 | Script | Result |
 |---|---|
@@ -101,6 +114,7 @@ The 130 scripts that showed the bugs of a0def54 ran once, unchanged, on a debug 
 | 7,000 from 11,000,000 | 32b96ed with the fix of 609 | Two of bug 610 |
 | 8,000 from 13,000,000 | 3261d0c | One of bug 612 |
 | 6,000 from 17,000,000 | b996226 | None |
+| 2,000 from 22,000,000 | cf5b174, before a rebase | None |
 
 ## The hourly rekey
 
