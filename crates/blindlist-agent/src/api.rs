@@ -102,8 +102,8 @@ fn serve_connection(connection: &Arc<LocalConnection>, checker: &Checker, backlo
     lower_thread_priority();
     let queue_capacity = checker.get_status(read_clock()).queue_capacity;
     let check_timeout_ms = checker.get_check_timeout().as_millis() as u64;
-    let generation = checker.get_generation();
-    let lookup_time_ms = (generation.request_interval() + generation.deadline()).as_millis() as u64;
+    let link_profile = checker.get_link_profile();
+    let lookup_time_ms = (link_profile.request_interval() + link_profile.deadline()).as_millis() as u64;
     write_message(&mut stream, &Event::Hello { queue_capacity, check_timeout_ms, lookup_time_ms })?;
 
     let pending = &PendingChecks::default();

@@ -66,7 +66,7 @@ impl Canary {
                 // Lookups could answer a short URL without the prefilter, but not the URLs that a browser opens.
                 let status = checker.get_status(read_clock());
                 let needs_filter =
-                    checker.get_generation().prefilter_bits.is_some() && check_id as usize >= listed_count;
+                    checker.get_link_profile().prefilter_bits.is_some() && check_id as usize >= listed_count;
                 if needs_filter && status.filter_version != status.version {
                     lock(&refusal_recorder.0).unlisted.refused += 1;
                     continue;

@@ -82,7 +82,7 @@ pub fn run_agent(arguments: Arguments) -> Result<()> {
     let update_interval = Duration::from_millis(update_interval_ms.into());
     let mut update_time = read_clock().time + update_interval;
     loop {
-        let reload_interval = MIN_RELOAD_INTERVAL.max(checker.get_generation().request_interval());
+        let reload_interval = MIN_RELOAD_INTERVAL.max(checker.get_link_profile().request_interval());
         std::thread::park_timeout(reload_interval.min(update_time - read_clock().time));
         if read_clock().time >= update_time {
             clients.iter().for_each(|client| client.checker().update_prefilter());

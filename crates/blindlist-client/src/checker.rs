@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering;
 use std::sync::{Arc, Mutex, PoisonError, RwLock, Weak};
 use std::time::Duration;
 
-use blindlist_protocol::Generation;
+use blindlist_protocol::{Generation, LinkProfile};
 use blindlist_runtime::{Now, lock};
 use blindlist_url::{CheckTarget, MAX_URL_BYTES};
 
@@ -133,6 +133,11 @@ impl Checker {
     /// Returns the generation that checks are answered from. Version numbers are comparable only within one.
     pub fn get_generation(&self) -> Generation {
         self.get_shared().trust.generation().clone()
+    }
+
+    /// Returns the sizes and times of the client's links.
+    pub fn get_link_profile(&self) -> LinkProfile {
+        self.get_shared().trust.link_profile().clone()
     }
 
     /// Returns the version of the prefilter that checks meet, also while the links do not follow it and no status names it.

@@ -33,7 +33,7 @@ impl VerifiedConfig {
     }
 
     fn with_trust(config: &ClientConfig, trust: Trust) -> Result<Self, ConfigError> {
-        let layout = ClientLayout::new(trust.generation())?;
+        let layout = ClientLayout::new(trust.link_profile())?;
         // An expired directory still leads to frontends, which prove who they are and offer the current one.
         let [a, b] = Operator::BOTH.map(|operator| {
             trust.to_historical().verify_directory(operator, &config.directories[operator.index()], 0).cloned()

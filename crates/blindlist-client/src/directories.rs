@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use blindlist_protocol::messages::{Fetcher, ObjectName};
-use blindlist_protocol::{Directory, DirectoryId, Generation, Operator, Signed, Trust, decode};
+use blindlist_protocol::{Directory, DirectoryId, LinkProfile, Operator, Signed, Trust, decode};
 use blindlist_runtime::{Now, Time};
 
 use crate::operator_link::OperatorLink;
@@ -123,7 +123,7 @@ impl DirectoryTracker {
     }
 
     /// Starts and ends downloads.
-    pub fn select_objects(&mut self, now: Time, generation: &Generation, links: &[OperatorLink; 2]) {
+    pub fn select_objects(&mut self, now: Time, link_profile: &LinkProfile, links: &[OperatorLink; 2]) {
         let (link, other_link) = (&links[self.operator.index()], &links[self.operator.other().index()]);
         let offered_name = link.find_newer_directory().map(ObjectName::Directory);
         self.offer.set_target(offered_name.zip(Some(Directory::MAX_SIZE)));
@@ -134,25 +134,25 @@ impl DirectoryTracker {
         });
         if let Some(expired) = expired.filter(|expired| expired.source == self.operator) {
             // Otherwise the operator could mark a device by withholding its directory.
-            self.start_confirmation(now, generation, self.operator.other(), expired.expected);
+            self.start_confirmation(now, link_profile, self.operator.other(), expired.expected);
         } else if self.confirmation.is_none() && now >= self.poll_time && other_link.has_session() {
-            self.poll_time = now + POLL_INTERVAL_TICKS * generation.request_interval().max(generation.deadline());
-            self.start_confirmation(now, generation, self.operator.other(), None);
+            self.poll_time = now + POLL_INTERVAL_TICKS * link_profile.request_interval().max(link_profile.deadline());
+            self.start_confirmation(now, link_profile, self.operator.other(), None);
         }
     }
 
     fn start_confirmation(
         &mut self,
         now: Time,
-        generation: &Generation,
+        link_profile: &LinkProfile,
         source: Operator,
         expected: Option<DirectoryId>,
     ) {
         let (name, size) = expected.map_or((ObjectName::PeerDirectoryId, DirectoryId::MAX_SIZE), |id| {
             (ObjectName::WholeDirectory(self.operator, id.serial), Directory::MAX_SIZE.min(id.size as usize))
         });
-        let tick_count = 1 + 2 * (size as u32).div_ceil(generation.client_lane_bytes);
-        let deadline = now + 2 * generation.deadline() + tick_count * generation.request_interval();
+        let tick_count = 1 + 2 * (size as u32).div_ceil(link_profile.client_lane_bytes);
+        let deadline = now + 2 * link_profile.deadline() + tick_count * link_profile.request_interval();
         let mut fetcher = Fetcher::default();
         fetcher.set_target(Some((name, size)));
         self.confirmation = Some(Box::new(Confirmation { fetcher, source, expected, deadline }));
@@ -194,7 +194,7 @@ impl DirectoryTracker {
             self.confirmation = None;
             if id.serial > self.confirmed.serial {
                 // From its owner, so that the operator that names a directory cannot see which clients lack it.
-                self.start_confirmation(now.time, trust.generation(), operator, Some(id));
+                self.start_confirmation(now.time, trust.link_profile(), operator, Some(id));
             }
             return None;
         };

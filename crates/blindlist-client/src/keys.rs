@@ -100,12 +100,13 @@ impl KeyTracker {
     ) {
         let is_revoked =
             !self.has_current_link(link.operator) && !link.is_authorized_by(now, member_index, &self.trust);
-        let (authentic, generation) = (&mut self.authentic_listings[link.operator.index()], self.trust.generation());
+        let (authentic, link_profile) =
+            (&mut self.authentic_listings[link.operator.index()], self.trust.link_profile());
         authentic.take_if(|authentic| now.time >= authentic.end_time);
         if is_revoked {
-            authentic.get_or_insert_default().end_time = now.time + generation.freshness();
+            authentic.get_or_insert_default().end_time = now.time + link_profile.freshness();
         } else if let Some(authentic) = authentic {
-            authentic.listings.record_validities(generation, request_time, status);
+            authentic.listings.record_validities(link_profile, request_time, status);
         }
     }
 
@@ -150,10 +151,10 @@ impl KeyTracker {
 
     /// Confirms the statement that the operator of `link` names, and selects the download from that operator.
     pub fn select_object(&mut self, now: Time, link: &OperatorLink) {
-        let (source, generation) = (link.operator, self.trust.generation());
+        let (source, link_profile) = (link.operator, self.trust.link_profile());
         let (own, peer) = (Party::from(source), Party::from(source.other()));
         let may_fetch_peer =
-            now - self.start_time > OWNER_TICKS * generation.request_interval() + 2 * generation.deadline();
+            now - self.start_time > OWNER_TICKS * link_profile.request_interval() + 2 * link_profile.deadline();
         let peer_digest = self.link_trust.get_key_digest(peer);
         let (mut serials, mut is_peer_confirmed) = ([0; 3], false);
         // An unauthenticated frontend has no `tag_key`. It must not occupy the lane of an authenticated one.

@@ -3,7 +3,7 @@
 use std::sync::mpsc::Sender;
 use std::time::Duration;
 
-use blindlist_protocol::{Generation, SlotKind};
+use blindlist_protocol::{LinkProfile, SlotKind};
 use blindlist_runtime::Time;
 use blindlist_table::SUBTABLE_COUNT;
 use blindlist_url::MAX_EXPRESSION_COUNT;
@@ -106,13 +106,13 @@ pub(crate) struct ProtectionMonitor {
 }
 
 impl ProtectionMonitor {
-    pub fn new(generation: &Generation, queue_capacity: usize) -> Self {
-        let slots_per_expression = if generation.get_slot_kind() == SlotKind::Located { SUBTABLE_COUNT } else { 1 };
-        let request_count = (SLOT_FAILURE_TIME.as_millis() as u64 / u64::from(generation.request_interval_ms)).max(2);
+    pub fn new(link_profile: &LinkProfile, queue_capacity: usize) -> Self {
+        let slots_per_expression = if link_profile.slot_kind == SlotKind::Located { SUBTABLE_COUNT } else { 1 };
+        let request_count = (SLOT_FAILURE_TIME.as_millis() as u64 / u64::from(link_profile.request_interval_ms)).max(2);
         Self {
-            needs_filter: generation.prefilter_bits.is_some(),
+            needs_filter: link_profile.prefilter_bits.is_some(),
             has_slots_for_any_url: queue_capacity >= MAX_EXPRESSION_COUNT * slots_per_expression,
-            max_failed_slot_count: request_count * u64::from(generation.slots_per_request),
+            max_failed_slot_count: request_count * u64::from(link_profile.slots_per_request),
             verified_counters: SlotCounters::default(),
             link_cause: Some(ProtectionCause::Connecting),
             filter_cause: ProtectionCause::PrefilterLoading,

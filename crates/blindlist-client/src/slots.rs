@@ -10,14 +10,14 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use blindlist_dpf::{Prg, generate_combined_keys, generate_keys};
+use blindlist_dpf::{Prg, generate_combined_keys, generate_keys, get_combined_key_size, get_key_size};
 use blindlist_link::FrameWriter;
 use blindlist_protocol::messages::client::{ClientLayout, SlotHeader};
 use blindlist_protocol::messages::fragments::{FragmentHeader, PartialShare};
 use blindlist_protocol::messages::{is_sequence_after, push_frame};
 use blindlist_protocol::{Operator, SavedVersion, SlotFormat, SlotKind, Trust};
 use blindlist_runtime::{Random, Time};
-use blindlist_table::{Roots, SUBTABLE_COUNT, VerifyError, get_candidate_rows, verify_answer, verify_row};
+use blindlist_table::{Geometry, Roots, SUBTABLE_COUNT, VerifyError, get_candidate_rows, verify_answer, verify_row};
 use serde::{Deserialize, Serialize};
 use subtle::ConditionallySelectable;
 use zerocopy::{FromBytes, FromZeros, Immutable, IntoBytes};
@@ -38,7 +38,7 @@ const MAX_SEND_DELAY: Duration = Duration::from_millis(250);
 pub struct SlotCounters {
     /// All slots. Those not counted below are in flight.
     pub sent: u64,
-    /// Verified within the generation's deadline.
+    /// Verified within the deadline.
     pub on_time: u64,
     /// Verified after the deadline.
     pub late: u64,
@@ -112,6 +112,7 @@ pub(crate) struct FrameSource {
 }
 
 pub(crate) struct SlotTracker {
+    trust: Trust,
     layout: ClientLayout,
     slot_count: usize,
     deadline: Duration,
@@ -132,10 +133,11 @@ pub(crate) struct SlotTracker {
 impl SlotTracker {
     pub fn new(trust: &Trust, layout: ClientLayout) -> Self {
         Self {
+            trust: trust.clone(),
             layout,
-            slot_count: trust.generation().slots_per_request.into(),
-            deadline: trust.generation().deadline(),
-            request_interval: trust.generation().request_interval(),
+            slot_count: trust.link_profile().slots_per_request.into(),
+            deadline: trust.link_profile().deadline(),
+            request_interval: trust.link_profile().request_interval(),
             round_trip_times: Default::default(),
             requests: VecDeque::new(),
             answered_sequences: Default::default(),
@@ -167,7 +169,7 @@ impl SlotTracker {
         random: &mut dyn Random,
     ) -> PreparedKeys {
         let (prg, format) = (Prg::derive(&version.id().digest.0), self.layout.slot);
-        let slot_keys_size = format.get_keys_size();
+        let (slot_keys_size, geometry) = (format.get_keys_size(), self.trust.get_layout(version.manifest()).geometry);
         let mut randomness = vec![SlotRandomness::new_zeroed(); self.slot_count];
         random.fill_bytes(randomness.as_mut_bytes());
         let mut keys = [(); 2].map(|()| vec![0; self.slot_count * slot_keys_size]);
@@ -176,10 +178,10 @@ impl SlotTracker {
             let lookup = lookups.get(slot_index).copied();
             let dummy = LookupTarget { hash: randomness.dummy_hash, subtable: randomness.dummy_subtable & 1 };
             let target = lookup.map_or(dummy, |lookup| lookup.target);
-            let rows = get_candidate_rows(format.geometry, &version.manifest().seed.0, &target.hash);
+            let rows = get_candidate_rows(geometry, &version.manifest().seed.0, &target.hash);
             let slot = SentSlot { lookup, target, rows, shares: Default::default(), refusal_masks: [0; 2] };
             let key_pair = keys.each_mut().map(|keys| &mut keys[slot_index * slot_keys_size..][..slot_keys_size]);
-            slot.generate_keys(format, &prg, &randomness.seeds, key_pair);
+            slot.generate_keys(format, geometry, &prg, &randomness.seeds, key_pair);
             slots.push(Some(slot));
         }
         let priorities = randomness.iter().map(|randomness| randomness.priority).collect();
@@ -222,8 +224,9 @@ impl SlotTracker {
             Err(Refusal::OperatorRefused)
         } else {
             slot.shares[operator_index].add_fragment(&self.layout.fragments, header.fragment_index.into(), fragment);
-            let verified =
-                slot.verify_shares(self.layout.slot, &request.version.manifest().roots.map(|root| root.0))?;
+            let manifest = request.version.manifest();
+            let (geometry, roots) = (self.trust.get_layout(manifest).geometry, manifest.roots.map(|root| root.0));
+            let verified = slot.verify_shares(self.layout.slot, geometry, &roots)?;
             *match verified {
                 Ok(_) if now - request.send_time <= self.deadline => &mut self.counters.on_time,
                 Ok(_) => &mut self.counters.late,
@@ -282,37 +285,44 @@ impl SentSlot {
         u32::conditional_select(&self.rows[0], &self.rows[1], self.target.subtable.into())
     }
 
-    /// Writes the keys for both operators to `keys`.
-    fn generate_keys(&self, format: SlotFormat, prg: &Prg, seeds: &[[[u8; 16]; 2]], mut keys: [&mut [u8]; 2]) {
-        let row_count = format.geometry.row_count();
+    /// Writes the keys for both operators to `keys`, which are zero.
+    fn generate_keys(
+        &self,
+        format: SlotFormat,
+        geometry: Geometry,
+        prg: &Prg,
+        seeds: &[[[u8; 16]; 2]],
+        mut keys: [&mut [u8]; 2],
+    ) {
+        let row_count = geometry.row_count();
         if format.kind == SlotKind::Located {
-            return generate_combined_keys(
-                prg,
-                row_count,
-                self.target.subtable,
-                self.get_located_row(),
-                &seeds[0],
-                keys,
-            );
+            let keys = keys.map(|keys| &mut keys[..get_combined_key_size(row_count)]);
+            let (subtable, row) = (self.target.subtable, self.get_located_row());
+            return generate_combined_keys(prg, row_count, subtable, row, &seeds[0], keys);
         }
         for (subtable, (&row, seeds)) in self.rows.iter().zip(seeds).enumerate() {
-            let range = format.get_key_range(subtable..subtable + 1);
-            generate_keys(prg, row_count, row, seeds, keys.each_mut().map(|keys| &mut keys[range.clone()]));
+            let start = format.get_key_range(subtable..subtable + 1).start;
+            let keys = keys.each_mut().map(|keys| &mut keys[start..][..get_key_size(row_count)]);
+            generate_keys(prg, row_count, row, seeds, keys);
         }
     }
 
     /// Combines and verifies both shares, or returns `None` while one is incomplete.
-    fn verify_shares(&self, format: SlotFormat, roots: &Roots) -> Option<Result<Answer, VerifyError>> {
+    fn verify_shares(
+        &self,
+        format: SlotFormat,
+        geometry: Geometry,
+        roots: &Roots,
+    ) -> Option<Result<Answer, VerifyError>> {
         let pairs = self.shares[0].get_share()?.iter().zip(self.shares[1].get_share()?);
-        let answer: Vec<_> = pairs.map(|(first, second)| first ^ second).collect();
+        let padded: Vec<_> = pairs.map(|(first, second)| first ^ second).collect();
         let LookupTarget { hash, subtable } = &self.target;
-        let record = match format.kind {
-            SlotKind::Paired => {
-                verify_answer(format.geometry, roots, self.rows, &answer).map(|rows| rows.find_record(hash))
+        let record = format.remove_padding(geometry, &padded).and_then(|answer| match format.kind {
+            SlotKind::Paired => verify_answer(geometry, roots, self.rows, &answer).map(|rows| rows.find_record(hash)),
+            SlotKind::Located => {
+                verify_row(geometry, roots, *subtable, self.get_located_row(), &answer).map(|row| row.find_record(hash))
             }
-            SlotKind::Located => verify_row(format.geometry, roots, *subtable, self.get_located_row(), &answer)
-                .map(|row| row.find_record(hash)),
-        };
+        });
         Some(record.map(|record| record.map(Box::new)))
     }
 }

@@ -187,7 +187,7 @@ impl RestartChecker {
         let (settings, index) = (&self.spec.settings, node.index as usize);
         let assignment = settings.get_assignment();
         let (worker_count, set_size) = (assignment.get_worker_count(), assignment.get_set_size());
-        let cell = (index / worker_count, settings.get_frontend_count(&self.spec.generation));
+        let cell = (index / worker_count, settings.get_frontend_count(&self.spec.create_link_profile()));
         let frontends = || self.iter_remaining((node, Role::Frontend), cell, stopping).map(|(_, view)| view);
         if frontends().all(NodeView::is_drained) {
             return None;
@@ -202,7 +202,8 @@ impl RestartChecker {
         let unusable: BTreeSet<_> = serving.flat_map(|view| &view.unusable_workers).collect();
         let workers = || self.iter_remaining((node, Role::Worker), (index / set_size, set_size), stopping);
         // A pool repeats a key only once, so those of a worker that has just restarted must be answered first.
-        let has_just_started = |view: &NodeView| view.health.is_ready && view.uptime < self.spec.generation.deadline();
+        let has_just_started =
+            |view: &NodeView| view.health.is_ready && view.uptime < self.spec.create_link_profile().deadline();
         if assignment.is_pool() && workers().any(|(_, view)| has_just_started(view)) {
             return Some(format!("another worker of the pool of {node} has just started"));
         }
@@ -227,7 +228,7 @@ impl RestartChecker {
             return Some(format!("{node} would leave no ready frontend in its group"));
         };
         let own = self.nodes.get(&node)?;
-        let is_settled = other.uptime > self.spec.generation.get_lease_timeout();
+        let is_settled = other.uptime > self.spec.create_link_profile().get_lease_timeout();
         if !own.has_report && !is_settled {
             return Some(format!(
                 "{node} does not respond, and the other member of its group may still lack its clients"

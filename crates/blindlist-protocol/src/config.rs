@@ -124,12 +124,12 @@ impl NodeConfig {
             return Err(ConfigError::Invalid(format!("the secret keys are not delegated to {}", self.node)));
         }
         if let Some(topology) = &self.topology {
-            topology.validate(trust.generation())?;
+            topology.validate(trust.link_profile())?;
         }
         if let Some(replication) = &self.replication {
-            check_range("interval_ms", replication.interval_ms, 1..=trust.generation().freshness_ms / 4)?;
+            check_range("interval_ms", replication.interval_ms, 1..=trust.link_profile().freshness_ms / 4)?;
             // The publisher renews a version one freshness bound before the limit.
-            let min_age_seconds = (2 * u64::from(trust.generation().freshness_ms)).div_ceil(1000);
+            let min_age_seconds = (2 * u64::from(trust.link_profile().freshness_ms)).div_ceil(1000);
             check_range(
                 "max_version_age_seconds",
                 replication.max_version_age_seconds,

@@ -81,7 +81,7 @@ impl Deployment {
         });
         let [a, b, publisher] = root_secrets.each_ref().map(SecretKey::derive_verifying_key);
         let generation = Signed::sign(spec.generation.clone(), &root_secrets[Party::Publisher as usize]);
-        let trust = TrustAnchors { roots: Roots { publisher, a, b }, generation };
+        let trust = TrustAnchors { roots: Roots { publisher, a, b }, generation, link_profile: None };
         Ok(Self { root_secrets, trust, replication, topologies, directories, secrets, key_statements: BTreeMap::new() })
     }
 
@@ -116,7 +116,7 @@ pub fn create_topology(
     allocate: &mut dyn FnMut(Role, usize, SocketPurpose) -> SocketAddr,
 ) -> Topology {
     let worker_count = spec.settings.get_worker_count();
-    let frontend_count = spec.settings.get_frontend_count(&spec.generation);
+    let frontend_count = spec.settings.get_frontend_count(&spec.create_link_profile());
     let stores = std::array::from_fn(|index| allocate(Role::Store, index, SocketPurpose::Internal));
     let cells = cell_indices.map(|index| Cell {
         index,

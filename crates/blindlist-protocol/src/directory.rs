@@ -23,8 +23,9 @@ pub struct DirectoryGroup {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Directory {
-    /// The digest of the generation that the frontends serve.
-    pub generation: Digest,
+    /// The deployment that the frontends serve.
+    #[serde(rename = "generation")]
+    pub deployment: Digest,
     /// A directory replaces every directory with a lower serial.
     pub serial: u32,
     /// The last Unix second at which the directory is valid.

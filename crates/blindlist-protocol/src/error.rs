@@ -16,7 +16,7 @@ pub enum TrustError {
     #[error("the signer is {actual}; expected a {expected}")]
     WrongSigner { expected: Role, actual: NodeId },
     #[error("the value belongs to configuration generation {actual}; expected {expected}")]
-    WrongGeneration { expected: Digest, actual: Digest },
+    WrongDeployment { expected: Digest, actual: Digest },
     #[error("the certificate has valid receipts from {count} stores of operator {operator}; expected {STORE_QUORUM}")]
     MissingReceipts { operator: Operator, count: usize },
     #[error("the directory of operator {operator} has no group, or a group without {expected} frontends")]

@@ -169,7 +169,7 @@ pub struct SnapshotChunks {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FilterPointer {
     /// The digest of the configuration generation.
-    pub generation: Digest,
+    pub deployment: Digest,
     /// The newest version that the files lead to.
     pub version: ShortVersionId,
     /// The kept snapshots, oldest first.
@@ -241,7 +241,7 @@ impl Delegated<FilterPointer> {
     /// Returns the pointer if a publisher signed it for the generation of `trust`.
     pub fn verify_pointer(&self, trust: &Trust, unix_seconds: u64) -> Result<&FilterPointer, TrustError> {
         let pointer = self.verify(trust, Role::Publisher, unix_seconds)?;
-        trust.check_generation(pointer.generation)?;
+        trust.check_deployment(pointer.deployment)?;
         Ok(pointer)
     }
 }

@@ -1,25 +1,24 @@
-//! The parameters that clients and both operators must share.
+//! The parameters with which a deployment was created.
 
-use std::time::Duration;
-
-use blindlist_table::{CELLS_PER_ROW, Geometry, PrefilterFormat};
+use blindlist_table::{CELLS_PER_ROW, Geometry, MAX_DEPTH};
 use serde::{Deserialize, Serialize};
 
 use crate::error::check_range;
-use crate::{ConfigError, Delegated, Manifest, Signable, SlotFormat, SlotKind, encode};
+use crate::{ConfigError, Digest, LinkProfile, Signable, SlotKind, TableLayout};
 
-/// The largest UDP payload on a client link.
-pub const CLIENT_DATAGRAM_SIZE: usize = 1200;
+/// Names a deployment for its whole life. It is the digest of its [`Generation`].
+pub type DeploymentId = Digest;
 
-/// A configuration generation. Its values change only by serving a second generation beside the first.
+/// The initial parameters of a deployment. They never change: a manifest states the present [`TableLayout`], and a
+/// [`LinkProfile`] the present message sizes.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Generation {
-    /// Counts the generations of one publisher from 1.
+    /// It is 1, unless a release before 0.3.0 has moved the list from another deployment.
     pub number: u32,
     /// Identifies the row width and the kind of slot: [`Generation::PAIRED_SUITE`] or [`Generation::LOCATED_SUITE`].
     pub suite: u8,
-    /// Fixes the table geometry, and so every message size.
+    /// The capacity of the first table.
     pub max_records: u64,
     /// The tick of a client link: one request to each frontend, and one response from it.
     pub request_interval_ms: u32,
@@ -57,123 +56,55 @@ impl Generation {
         if self.suite == Self::LOCATED_SUITE { SlotKind::Located } else { SlotKind::Paired }
     }
 
-    /// Checks every value and returns the layout of a slot.
-    pub fn get_slot_format(&self) -> Result<SlotFormat, ConfigError> {
-        Ok(SlotFormat { kind: self.get_slot_kind(), geometry: self.validate()? })
+    /// Returns the layout of the first version, and of every manifest that states none.
+    pub fn get_initial_layout(&self) -> Result<TableLayout, ConfigError> {
+        Ok(TableLayout { geometry: Geometry::new(self.max_records).map_err(ConfigError::from_cause)?, stripe_count: 1 })
     }
 
-    /// Returns how long after the first member of each group a client sends to the second.
-    ///
-    /// One burst of loss would otherwise take all four requests, or all responses.
-    pub fn get_member_stagger(&self) -> Duration {
-        (self.deadline() / 20).min(self.request_interval() / 8) * u32::from(self.frontends_per_client > 1)
+    /// Returns the link profile with serial 0. It has one spare level, so the table can double within it.
+    pub fn create_link_profile(&self) -> LinkProfile {
+        let depth = Geometry::new(self.max_records).map_or(MAX_DEPTH, Geometry::depth);
+        LinkProfile {
+            format_version: LinkProfile::FORMAT_VERSION,
+            deployment: self.compute_digest(),
+            serial: 0,
+            slot_kind: self.get_slot_kind(),
+            stripe_count: 1,
+            max_depth: depth,
+            request_interval_ms: self.request_interval_ms,
+            slots_per_request: self.slots_per_request,
+            deadline_ms: self.deadline_ms,
+            frontends_per_client: self.frontends_per_client,
+            client_lane_bytes: self.client_lane_bytes,
+            prefilter_bits: self.prefilter_bits,
+            freshness_ms: self.freshness_ms,
+        }
     }
 
-    /// Returns whether each response is due before the next request.
-    pub fn has_long_tick(&self) -> bool {
-        self.request_interval_ms > self.deadline_ms
+    /// Returns `link_profile` if it is valid and keeps the values that are fixed for the deployment's life.
+    pub fn check_link_profile<'a>(&self, link_profile: &'a LinkProfile) -> Result<&'a LinkProfile, ConfigError> {
+        link_profile.validate()?;
+        let initial = self.create_link_profile();
+        let fields = [
+            ("deployment", link_profile.deployment == initial.deployment),
+            ("slot_kind", link_profile.slot_kind == initial.slot_kind),
+            ("prefilter_bits", link_profile.prefilter_bits == initial.prefilter_bits),
+            ("freshness_ms", link_profile.freshness_ms == initial.freshness_ms),
+        ];
+        match fields.into_iter().find(|(_, is_equal)| !is_equal) {
+            Some((name, _)) => Err(ConfigError::Invalid(format!("{name} of the link profile is not the deployment's"))),
+            None => Ok(link_profile),
+        }
     }
 
-    /// Returns `request_interval_ms` as a duration.
-    pub fn request_interval(&self) -> Duration {
-        Duration::from_millis(self.request_interval_ms.into())
-    }
-
-    /// Returns `deadline_ms` as a duration.
-    pub fn deadline(&self) -> Duration {
-        Duration::from_millis(self.deadline_ms.into())
-    }
-
-    /// Returns `freshness_ms` as a duration.
-    pub fn freshness(&self) -> Duration {
-        Duration::from_millis(self.freshness_ms.into())
-    }
-
-    /// Returns the slots that a response has room for.
-    ///
-    /// If a late slot can still be on time a tick later, that is an eighth more than a request, so that a backlog drains.
-    pub fn get_response_slot_count(&self) -> usize {
-        let slot_count = usize::from(self.slots_per_request);
-        slot_count + if self.request_interval_ms < self.deadline_ms { slot_count.div_ceil(8) } else { 0 }
-    }
-
-    /// Returns how long a slot lease outlives the last request of its client.
-    pub fn get_lease_timeout(&self) -> Duration {
-        (4 * self.request_interval()).max(Duration::from_secs(10))
-    }
-
-    /// Returns how long clients may use a version after its successor is listed.
-    ///
-    /// A client may keep it for four ticks, so that its checks finish or its lanes carry the delta.
-    pub fn get_follow_time(&self) -> Duration {
-        5 * self.request_interval()
-    }
-
-    /// Returns how long clients may use the previous table after the version `signed`, which replaces it, is listed.
-    ///
-    /// Nothing but the end of that table makes them leave the lanes, which may need more than four ticks for the delta.
-    pub fn get_table_follow_time(&self, signed: &Delegated<Manifest>) -> Duration {
-        let delta_size = signed.get_unverified().filter.map(|filter| filter.delta_size);
-        let lane_size = delta_size.filter(|&size| size <= self.get_max_lane_delta_size());
-        let lane_size = lane_size.map_or(0, |size| size + encode(signed).len() as u64);
-        let tick_count = lane_size.div_ceil(self.count_lane_bytes_per_tick()) as u32;
-        self.get_follow_time().max((tick_count + 1) * self.request_interval())
-    }
-
-    /// Returns what the lanes of both operators carry to one client in a tick.
-    fn count_lane_bytes_per_tick(&self) -> u64 {
-        2 * self.count_lanes_per_operator() * u64::from(self.client_lane_bytes)
-    }
-
-    /// Returns a remaining validity as the receiver may count it: at most `freshness_ms`, less 0.4% for clock drift.
-    pub fn discount_validity(&self, validity_ms: u32) -> Duration {
-        Duration::from_millis(validity_ms.min(self.freshness_ms).into()) * 255 / 256
-    }
-
-    /// Returns the size of the largest prefilter delta that clients fetch through their lanes.
-    ///
-    /// It is what the lanes of both operators carry in a quarter of the freshness bound, and at most 1 MiB. That leaves
-    /// another quarter for the listing, the manifest and lost datagrams before the next scheduled version.
-    pub fn get_max_lane_delta_size(&self) -> u64 {
-        let tick_count = (self.freshness_ms / 4 / self.request_interval_ms).max(1);
-        (self.count_lane_bytes_per_tick() * u64::from(tick_count)).min(1 << 20)
-    }
-
-    /// Returns the format of the prefilter, or `None` if the generation has no prefilter.
-    pub fn get_prefilter_format(&self) -> Option<PrefilterFormat> {
-        self.prefilter_bits
-            .map(|prefix_bits| PrefilterFormat { prefix_bits, is_located: self.get_slot_kind() == SlotKind::Located })
-    }
-
-    /// Checks every value and returns the table geometry.
+    /// Checks every value and returns the geometry of the first table.
     pub fn validate(&self) -> Result<Geometry, ConfigError> {
-        self.check_suite()?;
-        check_range("request_interval_ms", self.request_interval_ms, 1..=600_000)?;
-        check_range("slots_per_request", self.slots_per_request, 1..=4096)?;
-        check_range("deadline_ms", self.deadline_ms, 1..=600_000)?;
-        check_range("frontends_per_client", self.frontends_per_client, 1..=2)?;
-        check_range("client_lane_bytes", self.client_lane_bytes, 128..=1 << 20)?;
-        check_range("prefilter_bits", self.prefilter_bits.unwrap_or(40), 16..=56)?;
-        check_range("freshness_ms", self.freshness_ms, 2 * self.request_interval_ms + self.deadline_ms..=u32::MAX)?;
-        check_range("publish_interval_ms", self.publish_interval_ms, self.min_version_interval_ms.max(1)..=u32::MAX)?;
-        Geometry::new(self.max_records).map_err(ConfigError::from_cause)
-    }
-
-    /// Returns the lanes of one operator that a delta can count on. Only located slots have lanes as small as that needs.
-    fn count_lanes_per_operator(&self) -> u64 {
-        if self.get_slot_kind() == SlotKind::Located { self.frontends_per_client.into() } else { 1 }
-    }
-
-    fn check_suite(&self) -> Result<(), ConfigError> {
         let (suite, paired, located) = (self.suite, Self::PAIRED_SUITE, Self::LOCATED_SUITE);
         if suite != paired && suite != located {
             return Err(ConfigError::Invalid(format!("suite is {suite}; expected {paired} or {located}")));
         }
-        if suite == located && (self.prefilter_bits.is_none() || self.frontends_per_client != 2) {
-            let message =
-                format!("suite {located} needs prefilter_bits and frontends_per_client = 2; suite {paired} does not");
-            return Err(ConfigError::Invalid(message));
-        }
-        Ok(())
+        self.create_link_profile().validate()?;
+        check_range("publish_interval_ms", self.publish_interval_ms, self.min_version_interval_ms.max(1)..=u32::MAX)?;
+        Ok(self.get_initial_layout()?.geometry)
     }
 }

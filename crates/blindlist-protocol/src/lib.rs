@@ -16,6 +16,8 @@ mod filter_files;
 mod generation;
 mod key_statement;
 mod keys;
+mod link_profile;
+mod manifest;
 pub mod messages;
 mod node_id;
 mod profile;
@@ -38,9 +40,11 @@ pub use filter_files::{
     DeltaEntry, FileDigest, FileId, FilterFile, FilterFileKind, FilterPointer, MAX_DELTA_SPAN, MERGED_DELTA_SPANS,
     RangeEntry, SNAPSHOT_CHUNK_COUNT, ShortVersionId, SnapshotChunks, SnapshotEntry,
 };
-pub use generation::{CLIENT_DATAGRAM_SIZE, Generation};
+pub use generation::{DeploymentId, Generation};
 pub use key_statement::{KeyId, KeyStatement, RootRotation, get_key_id};
 pub use keys::{PublicKey, SecretKey};
+pub use link_profile::{CLIENT_DATAGRAM_SIZE, LinkProfile};
+pub use manifest::{FilterDigests, Manifest, ManifestExtension, TableLayout};
 pub use node_id::{NodeId, Operator, Party, Role, STORE_COUNT, STORE_QUORUM};
 pub use profile::{DEFAULT_PREFILTER_BITS, DefaultLoad, DeploymentSpec, Profile, WorkerLayout, add_spare_leases};
 pub use signed::{Signable, Signed};
@@ -48,7 +52,7 @@ pub use slot_format::{SlotFormat, SlotKind};
 pub use topology::{Cell, FrontendAddresses, OperatorSettings, Topology};
 pub use trust::{Roots, Trust, TrustAnchors};
 pub use version::{
-    Certificate, CertifiedManifest, Delegated, FilterDigests, IssuedVersion, MAX_LISTED_VERSIONS, MAX_LIVE_VERSIONS,
-    MIN_LIVE_VERSIONS, Manifest, Receipt, SavedVersion, VersionId, VersionKey,
+    Certificate, CertifiedManifest, Delegated, IssuedVersion, MAX_LISTED_VERSIONS, MAX_LIVE_VERSIONS,
+    MIN_LIVE_VERSIONS, Receipt, SavedVersion, VersionId, VersionKey,
 };
 pub use version_number::{MIN_RESTORE_DISTANCE, get_restore_prefix, is_start_number, is_successor_number};

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::config::get_default_max_version_age_seconds;
 use crate::error::check_range;
-use crate::{ConfigError, Generation, OperatorSettings, Replication, STORE_COUNT};
+use crate::{ConfigError, Generation, LinkProfile, OperatorSettings, Replication, STORE_COUNT};
 
 /// The width of a prefilter's prefixes unless the spec sets another.
 pub const DEFAULT_PREFILTER_BITS: u8 = 45;
@@ -114,7 +114,7 @@ impl Profile {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct DeploymentSpec {
-    /// The configuration generation.
+    /// The initial parameters.
     pub generation: Generation,
     /// The settings of both operators.
     pub settings: OperatorSettings,
@@ -271,12 +271,17 @@ impl DeploymentSpec {
         }
     }
 
+    /// Returns the first link profile.
+    pub fn create_link_profile(&self) -> LinkProfile {
+        self.generation.create_link_profile()
+    }
+
     /// Checks every value.
     pub fn validate(&self) -> Result<(), ConfigError> {
         self.generation.validate()?;
         check_range("cell_count", self.cell_count, 1..=1024)?;
         check_range("publisher_count", self.publisher_count, 1..=4)?;
-        self.settings.validate(&self.generation)
+        self.settings.validate(&self.create_link_profile())
     }
 }
 

@@ -3,10 +3,12 @@
 use std::ops::Range;
 
 use blindlist_dpf::{Prg, derive_subtable_key, get_combined_key_size, get_key_size};
-use blindlist_table::{Geometry, SUBTABLE_COUNT};
+use blindlist_table::{Geometry, NODE_SIZE, ROW_SIZE, SUBTABLE_COUNT, VerifyError};
+use serde::{Deserialize, Serialize};
 
-/// What a slot asks for. It is a property of the generation.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+/// What a slot asks for.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
 pub enum SlotKind {
     /// One key for each sub-table. The share holds both candidate rows of a hash.
     #[default]
@@ -20,14 +22,14 @@ pub enum SlotKind {
 pub struct SlotFormat {
     /// The kind of slot.
     pub kind: SlotKind,
-    /// The table's dimensions.
-    pub geometry: Geometry,
+    /// The depth that the slot has room for. Each key and each answer of a smaller table is followed by zeros.
+    pub max_depth: u32,
 }
 
 impl SlotFormat {
-    /// Returns the size of the key that scans one sub-table.
+    /// Returns the room for the key that scans one sub-table.
     pub fn get_subtable_key_size(self) -> usize {
-        get_key_size(self.geometry.row_count())
+        get_key_size(1 << self.max_depth)
     }
 
     /// Returns the size of the keys that a client sends to one operator.
@@ -45,22 +47,42 @@ impl SlotFormat {
         let key_size = self.get_subtable_key_size();
         match self.kind {
             SlotKind::Paired => subtables.start * key_size..subtables.end * key_size,
-            SlotKind::Located => 0..get_combined_key_size(self.geometry.row_count()),
+            SlotKind::Located => 0..get_combined_key_size(1 << self.max_depth),
         }
     }
 
     /// Returns the part of the share into which the answer of `subtable` is XORed.
     pub fn get_share_range(self, subtable: usize) -> Range<usize> {
-        let size = self.geometry.subtable_answer_size();
+        let size = ROW_SIZE + NODE_SIZE * self.max_depth as usize;
         let start = if self.kind == SlotKind::Paired { subtable * size } else { 0 };
         start..start + size
     }
 
-    /// Writes the key that scans `subtable` to `output`. `keys` is the [range](Self::get_key_range) of some sub-tables.
-    pub fn write_subtable_key(self, prg: &Prg, keys: &[u8], subtable: usize, output: &mut [u8]) {
+    /// Returns the answers of a table with `geometry` in `padded`, the XOR of both shares. Fails unless the rest is zero.
+    pub fn remove_padding(self, geometry: Geometry, padded: &[u8]) -> Result<Vec<u8>, VerifyError> {
+        let mut answers = Vec::with_capacity(padded.len());
+        for padded_answer in padded.chunks(self.get_share_range(0).len()) {
+            let (answer, padding) = padded_answer.split_at(geometry.subtable_answer_size());
+            if padding.iter().any(|&byte| byte != 0) {
+                return Err(VerifyError::RootMismatch);
+            }
+            answers.extend_from_slice(answer);
+        }
+        Ok(answers)
+    }
+
+    /// Writes the key that scans `subtable` of a table with `geometry` to `output`, which has the size of that key.
+    ///
+    /// `keys` is the [range](Self::get_key_range) of some sub-tables.
+    pub fn write_subtable_key(self, prg: &Prg, geometry: Geometry, keys: &[u8], subtable: usize, output: &mut [u8]) {
+        let row_count = geometry.row_count();
         match self.kind {
-            SlotKind::Paired => output.copy_from_slice(&keys[subtable * output.len() % keys.len()..][..output.len()]),
-            SlotKind::Located => derive_subtable_key(prg, self.geometry.row_count(), keys, subtable, output),
+            SlotKind::Paired => {
+                output.copy_from_slice(&keys[subtable * self.get_subtable_key_size() % keys.len()..][..output.len()]);
+            }
+            SlotKind::Located => {
+                derive_subtable_key(prg, row_count, &keys[..get_combined_key_size(row_count)], subtable, output);
+            }
         }
     }
 }

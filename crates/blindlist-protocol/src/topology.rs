@@ -9,7 +9,7 @@ use blindlist_table::SUBTABLE_COUNT;
 use serde::{Deserialize, Serialize};
 
 use crate::error::check_range;
-use crate::{ConfigError, Digest, Directory, DirectoryGroup, Generation, STORE_COUNT, WorkerAssignment};
+use crate::{ConfigError, Digest, Directory, DirectoryGroup, LinkProfile, STORE_COUNT, WorkerAssignment};
 
 /// The settings that all nodes of one operator share. Operators choose them independently.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -78,8 +78,8 @@ impl OperatorSettings {
     }
 
     /// Returns the frontends of one cell.
-    pub fn get_frontend_count(&self, generation: &Generation) -> usize {
-        self.groups_per_cell * usize::from(generation.frontends_per_client)
+    pub fn get_frontend_count(&self, link_profile: &LinkProfile) -> usize {
+        self.groups_per_cell * usize::from(link_profile.frontends_per_client)
     }
 
     /// Returns `batch_interval_ms` as a duration.
@@ -105,28 +105,28 @@ impl OperatorSettings {
     }
 
     /// Returns how long a frontend waits for the last responsive workers before it lists a version that it can decode.
-    pub fn get_rollout_timeout(&self, generation: &Generation) -> Duration {
+    pub fn get_rollout_timeout(&self, link_profile: &LinkProfile) -> Duration {
         const ROLLOUT_TIMEOUT_TICKS: u32 = 30;
-        (ROLLOUT_TIMEOUT_TICKS * self.control_interval()).min(generation.freshness() / 4)
+        (ROLLOUT_TIMEOUT_TICKS * self.control_interval()).min(link_profile.freshness() / 4)
     }
 
     /// Returns the batches in one tick of a client link.
-    pub fn get_phase_count(&self, generation: &Generation) -> usize {
-        (generation.request_interval_ms / self.batch_interval_ms) as usize
+    pub fn get_phase_count(&self, link_profile: &LinkProfile) -> usize {
+        (link_profile.request_interval_ms / self.batch_interval_ms) as usize
     }
 
     /// Returns the clients of one group that share a batch.
-    pub fn get_leases_per_batch(&self, generation: &Generation) -> usize {
-        (self.leases_per_group as usize).div_ceil(self.get_phase_count(generation))
+    pub fn get_leases_per_batch(&self, link_profile: &LinkProfile) -> usize {
+        (self.leases_per_group as usize).div_ceil(self.get_phase_count(link_profile))
     }
 
     /// Returns the slots that a frontend forwards in each tick, at most.
     ///
     /// It is a quarter more than the leased slots, so that the backlog after a late tick drains. Clients choose their
     /// batch at random, so a small batch has room for 2.5 standard deviations above the mean instead.
-    pub fn get_batch_slot_count(&self, generation: &Generation) -> usize {
+    pub fn get_batch_slot_count(&self, link_profile: &LinkProfile) -> usize {
         let (mean_count, slot_count) =
-            (self.get_leases_per_batch(generation), usize::from(generation.slots_per_request));
+            (self.get_leases_per_batch(link_profile), usize::from(link_profile.slots_per_request));
         let peak_count = (mean_count + (mean_count * 25 / 4).isqrt()).min(self.leases_per_group as usize);
         (mean_count * slot_count * 5).div_ceil(4).max(peak_count * slot_count)
     }
@@ -135,20 +135,20 @@ impl OperatorSettings {
     ///
     /// In a pool that is `link_room_percent` of the mean share, at least two slots more for the variance of small
     /// counts, and one for a probe.
-    pub fn get_link_slot_count(&self, generation: &Generation) -> usize {
+    pub fn get_link_slot_count(&self, link_profile: &LinkProfile) -> usize {
         let assignment = self.get_assignment();
         if !assignment.is_pool() {
-            return self.get_batch_slot_count(generation);
+            return self.get_batch_slot_count(link_profile);
         }
         // A small batch has more than a quarter of spare room, which its links need too.
         let get_share = |percent: usize| {
-            (self.get_batch_slot_count(generation) * percent).div_ceil(125 * assignment.get_required_count())
+            (self.get_batch_slot_count(link_profile) * percent).div_ceil(125 * assignment.get_required_count())
         };
         get_share(self.link_room_percent).max(get_share(100) + 2) + 1
     }
 
-    /// Checks every value, also against `generation`.
-    pub fn validate(&self, generation: &Generation) -> Result<(), ConfigError> {
+    /// Checks every value, also against `link_profile`.
+    pub fn validate(&self, link_profile: &LinkProfile) -> Result<(), ConfigError> {
         check_range("pool_workers", self.pool_workers, 0..=1024)?;
         if self.pool_workers == 0 {
             check_range("data_shards", self.data_shards, 1..=32)?;
@@ -164,17 +164,17 @@ impl OperatorSettings {
         check_range("row_ranges", self.row_ranges, 1..=64)?;
         check_range("groups_per_cell", self.groups_per_cell, 1..=256)?;
         check_range("leases_per_group", self.leases_per_group, 1..=1 << 24)?;
-        check_range("batch_interval_ms", self.batch_interval_ms, 1..=generation.request_interval_ms)?;
-        check_range("reply_timeout_ms", self.reply_timeout_ms, 2 * self.batch_interval_ms..=generation.deadline_ms)?;
+        check_range("batch_interval_ms", self.batch_interval_ms, 1..=link_profile.request_interval_ms)?;
+        check_range("reply_timeout_ms", self.reply_timeout_ms, 2 * self.batch_interval_ms..=link_profile.deadline_ms)?;
         check_range("reply_delay_ms", self.reply_delay_ms, self.batch_interval_ms..=self.reply_timeout_ms)?;
-        check_range("control_interval_ms", self.control_interval_ms, 1..=generation.freshness_ms / 4)?;
+        check_range("control_interval_ms", self.control_interval_ms, 1..=link_profile.freshness_ms / 4)?;
         check_range("worker_lane_bytes", self.worker_lane_bytes, 256..=1 << 26)?;
         check_range("frontend_lane_bytes", self.frontend_lane_bytes, 256..=1 << 26)?;
         check_range("datagram_size", self.datagram_size, 1200..=MAX_DATAGRAM_SIZE)?;
-        if !generation.request_interval_ms.is_multiple_of(self.batch_interval_ms) {
+        if !link_profile.request_interval_ms.is_multiple_of(self.batch_interval_ms) {
             return Err(ConfigError::Invalid(format!(
                 "batch_interval_ms {} does not divide request_interval_ms {}",
-                self.batch_interval_ms, generation.request_interval_ms
+                self.batch_interval_ms, link_profile.request_interval_ms
             )));
         }
         Ok(())
@@ -237,7 +237,7 @@ impl Topology {
     }
 
     /// Returns the directory that lists every group.
-    pub fn create_directory(&self, generation: Digest, serial: u32, not_after: u64) -> Directory {
+    pub fn create_directory(&self, deployment: Digest, serial: u32, not_after: u64) -> Directory {
         let groups_per_cell = self.settings.groups_per_cell;
         let groups = self.cells.iter().flat_map(|cell| {
             let members = cell.frontends.chunks(cell.frontends.len() / groups_per_cell);
@@ -246,14 +246,14 @@ impl Topology {
                 frontends: members.iter().map(|member| member.public).collect(),
             })
         });
-        Directory { generation, serial, not_after, groups: groups.collect(), endpoints: None }
+        Directory { deployment, serial, not_after, groups: groups.collect(), endpoints: None }
     }
 
     /// Checks the settings and the size of every cell.
-    pub fn validate(&self, generation: &Generation) -> Result<(), ConfigError> {
-        self.settings.validate(generation)?;
+    pub fn validate(&self, link_profile: &LinkProfile) -> Result<(), ConfigError> {
+        self.settings.validate(link_profile)?;
         let worker_count = self.settings.get_worker_count();
-        let frontend_count = self.settings.get_frontend_count(generation);
+        let frontend_count = self.settings.get_frontend_count(link_profile);
         let mut indices = BTreeSet::new();
         check_range("the number of cells", self.cells.len(), 1..=1024)?;
         for cell in &self.cells {

@@ -10,8 +10,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::signed::SignatureCache;
 use crate::{
-    ConfigError, Delegation, Digest, Directory, Generation, KeyStatement, Operator, Party, PublicKey, Role, Signable,
-    Signed, TrustError, decode, encode,
+    ConfigError, Delegation, DeploymentId, Digest, Directory, Generation, KeyStatement, LinkProfile, Manifest,
+    Operator, Party, PublicKey, Role, Signable, Signed, TableLayout, TrustError, decode, encode,
 };
 
 /// More than the delegations that a node checks repeatedly.
@@ -42,8 +42,19 @@ impl Roots {
 pub struct TrustAnchors {
     /// The root keys.
     pub roots: Roots,
-    /// The configuration generation, signed by the publisher's root.
+    /// The initial parameters, signed by the publisher's root.
     pub generation: Signed<Generation>,
+    /// Signed by the publisher's root. Without it, [the initial parameters give one](Generation::create_link_profile).
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub link_profile: Option<Signed<LinkProfile>>,
+}
+
+impl TrustAnchors {
+    /// Returns the link profile without checking any signature.
+    pub fn get_unverified_link_profile(&self) -> LinkProfile {
+        let signed = self.link_profile.as_ref().map(|signed| signed.value.clone());
+        signed.unwrap_or_else(|| self.generation.value.create_link_profile())
+    }
 }
 
 /// A key statement whose chain includes the pinned root.
@@ -60,8 +71,9 @@ struct VerifiedStatement {
 pub struct Trust {
     roots: Roots,
     generation: Generation,
-    generation_digest: Digest,
-    geometry: Geometry,
+    deployment_id: DeploymentId,
+    initial_layout: TableLayout,
+    link_profile: LinkProfile,
     signature_cache: Option<Arc<SignatureCache>>,
     /// Indexed by party. The lock is held only to compare and to copy pointers.
     statements: Arc<RwLock<[Option<Arc<VerifiedStatement>>; 3]>>,
@@ -79,13 +91,18 @@ impl Trust {
             return Err(ConfigError::Invalid("roots.a equals roots.b; the operators must be independent".into()));
         }
         let generation = anchors.generation.verify(&roots.publisher)?.clone();
-        let geometry = generation.validate()?;
-        let (generation_digest, statements) = (generation.compute_digest(), Arc::default());
+        generation.validate()?;
+        let link_profile = match &anchors.link_profile {
+            Some(signed) => generation.check_link_profile(signed.verify(&roots.publisher)?)?.clone(),
+            None => generation.create_link_profile(),
+        };
+        let (deployment_id, statements) = (generation.compute_digest(), Arc::default());
         Ok(Self {
             roots,
-            generation_digest,
+            deployment_id,
+            initial_layout: generation.get_initial_layout()?,
             generation,
-            geometry,
+            link_profile,
             signature_cache: None,
             statements,
             replaced_statements: Arc::default(),
@@ -233,26 +250,36 @@ impl Trust {
         self.signature_cache.as_ref().map_or_else(|| signed.verify(key), |cache| cache.verify_signature(signed, key))
     }
 
-    /// Returns the configuration generation.
+    /// Returns the parameters with which the deployment was created.
     pub fn generation(&self) -> &Generation {
         &self.generation
     }
 
     /// Returns the digest that manifests and handshakes are bound to.
-    pub fn generation_digest(&self) -> Digest {
-        self.generation_digest
+    pub fn deployment_id(&self) -> DeploymentId {
+        self.deployment_id
     }
 
-    /// Returns the table geometry of the generation.
+    /// Returns the sizes and times of client links.
+    pub fn link_profile(&self) -> &LinkProfile {
+        &self.link_profile
+    }
+
+    /// Returns the geometry of the first table.
     pub fn geometry(&self) -> Geometry {
-        self.geometry
+        self.initial_layout.geometry
     }
 
-    /// Returns the Noise prologue, which confines a link to this generation and to this layout of frames.
+    /// Returns the dimensions of the table of `manifest`.
+    pub fn get_layout(&self, manifest: &Manifest) -> TableLayout {
+        manifest.extension.as_ref().map_or(self.initial_layout, |extension| extension.layout)
+    }
+
+    /// Returns the Noise prologue, which confines a link to this deployment and to this layout of frames.
     ///
     /// Raise its version with any change of a frame, so that two releases fail at the handshake instead of misparsing.
     pub fn get_prologue(&self) -> Vec<u8> {
-        [b"blindlist link v2".as_slice(), &self.generation_digest.0].concat()
+        [b"blindlist link v3".as_slice(), &self.deployment_id.0].concat()
     }
 
     /// Returns the delegation if its party's root signed it, it is not revoked and it is valid at `unix_seconds`.
@@ -277,7 +304,7 @@ impl Trust {
         Ok(delegation)
     }
 
-    /// Returns the directory if the root of `operator` signed it for this generation and it has not expired.
+    /// Returns the directory if the root of `operator` signed it for this deployment and it has not expired.
     pub fn verify_directory<'a>(
         &self,
         operator: Operator,
@@ -285,12 +312,12 @@ impl Trust {
         unix_seconds: u64,
     ) -> Result<&'a Directory, TrustError> {
         let directory = self.verify_root_signature(operator.into(), signed)?;
-        self.check_generation(directory.generation)?;
+        self.check_deployment(directory.deployment)?;
         if unix_seconds > directory.not_after {
             let subject = format!("the directory of operator {operator}");
             return Err(TrustError::Expired { subject, not_after: directory.not_after, unix_seconds });
         }
-        let expected = self.generation.frontends_per_client;
+        let expected = self.link_profile.frontends_per_client;
         if directory.groups.is_empty() || directory.groups.iter().any(|group| group.frontends.len() != expected.into())
         {
             return Err(TrustError::BadDirectory { operator, expected });
@@ -298,9 +325,9 @@ impl Trust {
         Ok(directory)
     }
 
-    pub(crate) fn check_generation(&self, actual: Digest) -> Result<(), TrustError> {
-        let expected = self.generation_digest;
-        if actual == expected { Ok(()) } else { Err(TrustError::WrongGeneration { expected, actual }) }
+    pub(crate) fn check_deployment(&self, actual: Digest) -> Result<(), TrustError> {
+        let expected = self.deployment_id;
+        if actual == expected { Ok(()) } else { Err(TrustError::WrongDeployment { expected, actual }) }
     }
 }
 

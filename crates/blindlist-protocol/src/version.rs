@@ -1,12 +1,11 @@
-//! Manifests, receipts and the certificate that makes a version saved.
+//! Version names, receipts and the certificate that makes a version saved.
 
 use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    ByteArray, Delegation, Digest, NodeId, NodeSecret, Operator, Role, STORE_QUORUM, Signable, Signed, Trust,
-    TrustError, get_restore_prefix, is_start_number,
+    Delegation, Digest, Manifest, NodeId, NodeSecret, Operator, Role, STORE_QUORUM, Signable, Signed, Trust, TrustError,
 };
 
 /// The most saved versions that an operator serves at once.
@@ -32,70 +31,6 @@ impl VersionId {
     /// Returns the short name of the version.
     pub fn get_key(&self) -> VersionKey {
         std::array::from_fn(|index| self.digest.0[index])
-    }
-}
-
-/// The digests that bind a version's prefilter.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct FilterDigests {
-    /// The digest of the whole prefilter.
-    pub filter: Digest,
-    /// The digest of the encoded difference from the parent's prefilter.
-    pub delta: Digest,
-    /// The size of that difference, which decides whether clients fetch it through the lane or as a static file.
-    pub delta_size: u64,
-    /// The digest of the encoded popular-site set, which stores need to recompute the prefilter.
-    pub popular_sites: Digest,
-}
-
-/// The publisher's description of one version.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Manifest {
-    /// The digest of the configuration generation, which fixes the geometry.
-    pub generation: Digest,
-    /// The version number.
-    pub number: u64,
-    /// Unique to the publisher process that wrote the version.
-    pub epoch: u64,
-    /// The version that the delta applies to.
-    pub parent: VersionId,
-    /// Unix seconds on the publisher's clock.
-    pub issue_time: u64,
-    /// The cuckoo hash seed.
-    pub seed: ByteArray<32>,
-    /// The Merkle root of each sub-table.
-    pub roots: [Digest; 2],
-    /// The records in the list.
-    pub record_count: u64,
-    /// The digest of the encoded changes since `parent`. It is zero in the first version, which has only a snapshot.
-    pub delta: Digest,
-    /// Present if the generation has a prefilter.
-    pub filter: Option<FilterDigests>,
-}
-
-impl Signable for Manifest {
-    const CONTEXT: &'static str = "blindlist manifest v1";
-}
-
-impl Manifest {
-    /// Returns the name of this manifest.
-    pub fn compute_id(&self) -> VersionId {
-        VersionId { number: self.number, digest: self.compute_digest() }
-    }
-
-    /// Returns whether this saved version is a later list than the saved version `other`. The order is total.
-    ///
-    /// The higher number is the later list, across restores and generations, and no clock takes part. Only a restore
-    /// that has used numbers again, as those of earlier releases did, shows in the epoch alone.
-    pub fn is_newer_than(&self, other: &Self) -> bool {
-        let get_key = |manifest: &Self| (get_restore_prefix(manifest.number), manifest.epoch, manifest.number);
-        get_key(self) > get_key(other)
-    }
-
-    /// Returns whether this saved version shows that the saved version `other` was lost in a restore from a backup.
-    pub fn replaces(&self, other: &Self) -> bool {
-        let is_skipped = is_start_number(self.number) && other.number > self.parent.number;
-        self.is_newer_than(other) && (self.number <= other.number || is_skipped)
     }
 }
 
@@ -159,7 +94,7 @@ impl Delegated<Manifest> {
     /// Returns the manifest if a publisher signed it for the generation of `trust`.
     pub fn verify_manifest(&self, trust: &Trust, unix_seconds: u64) -> Result<&Manifest, TrustError> {
         let manifest = self.verify(trust, Role::Publisher, unix_seconds)?;
-        trust.check_generation(manifest.generation)?;
+        trust.check_deployment(manifest.deployment)?;
         Ok(manifest)
     }
 }

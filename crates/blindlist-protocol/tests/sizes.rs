@@ -64,7 +64,7 @@ fn lane_requests_keep_the_sizes_that_link_shapes_depend_on() {
 fn fleet_client_uses_at_most_1_35_megabytes_per_hour() {
     const IPV4_UDP_HEADER_SIZE: usize = 28;
     let spec = DeploymentSpec::new(Profile::Fleet, 16_000_000).unwrap();
-    let layout = ClientLayout::new(&spec.generation).unwrap();
+    let layout = ClientLayout::new(&spec.create_link_profile()).unwrap();
     assert_eq!([layout.request_shape.datagram_count, layout.response_shape.datagram_count], [1, 2]);
     let tick_bytes: usize = [layout.request_shape, layout.response_shape]
         .iter()

@@ -20,7 +20,8 @@ fn generate_deployment(seed: u64) -> (Deployment, Trust) {
 
 fn create_manifest(trust: &Trust, number: u64) -> Manifest {
     Manifest {
-        generation: trust.generation_digest(),
+        deployment: trust.deployment_id(),
+        extension: None,
         number,
         epoch: u64::MAX,
         parent: VersionId { number: number - 1, digest: Digest::compute(b"parent") },
@@ -103,9 +104,9 @@ fn operator_cannot_sign_a_manifest() {
 #[test]
 fn manifest_of_another_generation_is_rejected() {
     let (deployment, trust) = generate_deployment(1);
-    let manifest = Manifest { generation: Digest::default(), ..create_manifest(&trust, 7) };
+    let manifest = Manifest { deployment: Digest::default(), ..create_manifest(&trust, 7) };
     let result = certify_manifest(&deployment, manifest).verify(&trust, 0);
-    assert!(matches!(result, Err(TrustError::WrongGeneration { .. })));
+    assert!(matches!(result, Err(TrustError::WrongDeployment { .. })));
 }
 
 #[test]
@@ -153,7 +154,7 @@ fn directory_without_its_endpoints_has_the_released_encoding_and_a_valid_signatu
     let released = encode(&signed.remove_endpoints());
     assert_eq!(
         released[64..],
-        encode(&(directory.generation, directory.serial, directory.not_after, &directory.groups))
+        encode(&(directory.deployment, directory.serial, directory.not_after, &directory.groups))
     );
     assert_eq!(trust.verify_directory(Operator::A, &decode(&released).unwrap(), 0), Ok(&directory));
 

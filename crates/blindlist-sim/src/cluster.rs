@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use blindlist_client::ClientStatus;
 use blindlist_link::Shape;
-use blindlist_protocol::{Generation, NodeId, Operator, Party, Role, SocketPurpose, Trust};
+use blindlist_protocol::{LinkProfile, NodeId, Operator, Party, Role, SocketPurpose, Trust};
 use blindlist_runtime::simulation::{HostId, HostState, START_UNIX_SECONDS, SentDatagrams, World};
 use blindlist_runtime::{Random, Time};
 use blindlist_server::{FrontendReport, PublisherStatus, StoreStatus, WorkerReport};
@@ -108,7 +108,7 @@ impl Cluster {
         // No fault and no checker applies to this host.
         if let Some((misbehavior, session_count)) = environment.parameters.misbehaving_sessions {
             let trust = Arc::clone(&environment.trust);
-            let members = (0..trust.generation().frontends_per_client.into())
+            let members = (0..trust.link_profile().frontends_per_client.into())
                 .map(|index| NodeId::new(Operator::A, Role::Frontend, index));
             let addresses = Vec::from_iter(members.map(|node| get_server_address(node, SocketPurpose::Public)));
             let host = world.add_host(&[MISBEHAVING_ADDRESS], move |context| {
@@ -146,9 +146,14 @@ impl Cluster {
         &self.environment.parameters
     }
 
-    /// Returns the configuration generation.
-    pub fn generation(&self) -> &Generation {
-        &self.parameters().spec.generation
+    /// Returns the deployment's verified anchors.
+    pub fn trust(&self) -> &Trust {
+        &self.environment.trust
+    }
+
+    /// Returns the sizes and times of client links.
+    pub fn link_profile(&self) -> &LinkProfile {
+        self.environment.trust.link_profile()
     }
 
     /// Returns the simulated time.

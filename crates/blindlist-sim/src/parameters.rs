@@ -152,7 +152,7 @@ impl Parameters {
                 (false, Misbehavior::NewSessions) => return,
                 (false, _) | (_, Misbehavior::NewSessions) => 2,
                 // Enough to fill every batch that meets the deadline.
-                _ => 3 * settings.get_batch_slot_count(generation) as u32,
+                _ => 3 * settings.get_batch_slot_count(&generation.create_link_profile()) as u32,
             };
             settings.leases_per_group += if is_fleet { 0 } else { 2 * (session_count + 1) };
             self.misbehaving_sessions = Some((misbehavior, session_count));

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use blindlist_protocol::{Role, SlotFormat, SlotKind};
+use blindlist_protocol::{Manifest, Role, SlotFormat, SlotKind};
 use blindlist_runtime::simulation::{HostId, draw_bool, draw_duration};
 use blindlist_runtime::{Random, Time};
 use blindlist_server::{Publication, PublicationId};
@@ -54,7 +54,7 @@ impl Publications {
         Self {
             random,
             updates: Vec::new(),
-            format: parameters.spec.generation.get_slot_format().expect("the generation is valid"),
+            format: parameters.spec.create_link_profile().get_slot_format(),
             reseed_probability: parameters.reseed_probability,
             pending: BTreeMap::new(),
             start_counts: BTreeMap::new(),
@@ -134,7 +134,7 @@ impl Publications {
         if let Some(extra_record_count) = self.requested.filter(|_| !self.pending.contains_key(&host)) {
             let mut update = self.draw_update(extra_record_count);
             if let Some(version) = ledger.get_version(ledger.get_newest_number()) {
-                self.add_collisions(&mut update, version.manifest().seed.0);
+                self.add_collisions(&mut update, version.manifest());
             }
             tracing::info!("submitting update {} to host {host}", self.updates.len());
             self.pending.insert(host, (publisher.submit_publication(update.clone()), self.updates.len()));
@@ -143,10 +143,11 @@ impl Publications {
         Ok(())
     }
 
-    /// Adds the records that a nearly empty table with `seed` needs to use both sub-tables, or to be reseeded.
-    fn add_collisions(&mut self, update: &mut Publication, seed: [u8; 32]) {
+    /// Adds the records that a nearly empty table with the seed of `manifest` needs to use both sub-tables, or to be reseeded.
+    fn add_collisions(&mut self, update: &mut Publication, manifest: &Manifest) {
         let (random, mut hashes) = (&mut *self.random, Vec::new());
-        let finder = CollisionFinder { geometry: self.format.geometry, seed };
+        let extension = manifest.extension.as_ref().expect("the publisher writes format 2");
+        let finder = CollisionFinder { geometry: extension.layout.geometry, seed: manifest.seed.0 };
         if self.format.kind == SlotKind::Located {
             for expression in (0..3).map(|_| choose(random, &list_expressions())).collect::<Vec<_>>() {
                 let has_same_prefix = draw_bool(random, 0.5);

@@ -81,7 +81,7 @@ impl Scheduler {
         self.next_fault_time = now + self.draw_time(max_gap_ms) * time_scale;
         if let Some(fault) = self.draw_fault(simulation).filter(|fault| is_data_safe(simulation, fault)) {
             // Some faults outlast the freshness bound.
-            let long_ms = 3 * u64::from(simulation.cluster().generation().freshness_ms) / 2;
+            let long_ms = 3 * u64::from(simulation.cluster().link_profile().freshness_ms) / 2;
             let max_ms = match fault {
                 Fault::Attack(..) => long_ms,
                 _ => choose(&mut *self.random, &[300, 3000, 3000, 8000 * u64::from(time_scale), long_ms]),
@@ -155,7 +155,7 @@ impl Scheduler {
     fn is_impaired(&self, cluster: &Cluster, host: HostId) -> bool {
         // With a long tick, a client may not have noticed yet that its frontend has restarted.
         let is_frontend = cluster.get_node_id(host).is_some_and(|node| node.role == Role::Frontend);
-        let settling_time = SETTLING_TIME.max(cluster.generation().request_interval() * 2 * is_frontend.into());
+        let settling_time = SETTLING_TIME.max(cluster.link_profile().request_interval() * 2 * is_frontend.into());
         self.impaired_times.get(&host).is_some_and(|&time| cluster.get_time() < time + settling_time)
     }
 

@@ -79,8 +79,9 @@ impl Workload {
 
     /// Submits one step's checks to each running client.
     pub fn submit_checks(&mut self, cluster: &Cluster) {
-        let (generation, load) = (cluster.generation(), cluster.parameters().load);
-        let slot_count = f64::from(generation.slots_per_request) * STEP.div_duration_f64(generation.request_interval());
+        let (link_profile, load) = (cluster.link_profile(), cluster.parameters().load);
+        let slot_count =
+            f64::from(link_profile.slots_per_request) * STEP.div_duration_f64(link_profile.request_interval());
         for client in cluster.list_clients().into_iter().filter(|_| load > 0.0) {
             // With a prefilter only listed expressions need a slot, so the same rate of checks is a lighter load.
             if draw_bool(&mut *self.random, load * slot_count / MEAN_LOOKUP_COUNT)
@@ -190,7 +191,7 @@ fn find_filter_number(cluster: &Cluster, client: HostId) -> Option<u64> {
 
 /// The queue of such a client holds five lookups, and an expression may take two.
 fn has_single_slot(cluster: &Cluster) -> bool {
-    cluster.generation().slots_per_request == 1
+    cluster.link_profile().slots_per_request == 1
 }
 
 /// Returns a URL of `site` with four expressions, or with two if four might not fit the queue.

@@ -24,6 +24,8 @@ pub const LEAF_ROWS: usize = 1 << LEAF_LEVELS;
 pub const SUBTABLE_COUNT: usize = 2;
 /// Largest supported `max_records`. It keeps every cell index below 2^31.
 pub const MAX_RECORDS: u64 = 1 << 28;
+/// The depth of a table with [`MAX_RECORDS`].
+pub const MAX_DEPTH: u32 = 28 - CELLS_PER_ROW.ilog2();
 
 /// Maximum load factor in thousandths. Insertions start to fail near 897, 980 and 997.
 const MAX_LOAD_PER_MILLE: u64 = match CELLS_PER_ROW {

@@ -23,7 +23,7 @@ const QUICK_BATCH_SIZE: usize = 512;
 /// These links run at their full rate whatever the load and the list, so such a cluster never becomes ready.
 #[cfg_attr(not(feature = "tools"), expect(dead_code))]
 pub fn check_link_cpus(spec: &DeploymentSpec, cpu_count: usize) -> Result<()> {
-    let slots_per_second = spec.cell_count as f64 * get_cell_slot_rate(&spec.generation, &spec.settings);
+    let slots_per_second = spec.cell_count as f64 * get_cell_slot_rate(&spec.create_link_profile(), &spec.settings);
     // Two operators, and two ends of each link.
     let required = 4.0 * spec.cell_count as f64 * get_link_cpus(spec)?;
     ensure!(
@@ -38,7 +38,9 @@ pub fn check_link_cpus(spec: &DeploymentSpec, cpu_count: usize) -> Result<()> {
 
 /// Returns the slots in a full batch of one cell.
 fn get_batch_size(generation: &Generation, settings: &OperatorSettings) -> usize {
-    settings.groups_per_cell * settings.get_leases_per_batch(generation) * usize::from(generation.slots_per_request)
+    settings.groups_per_cell
+        * settings.get_leases_per_batch(&generation.create_link_profile())
+        * usize::from(generation.slots_per_request)
 }
 
 fn run_slice_benchmark(

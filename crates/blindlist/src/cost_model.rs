@@ -2,7 +2,7 @@
 
 use anyhow::Result;
 use blindlist_protocol::messages::batch::BatchLayout;
-use blindlist_protocol::{DeploymentSpec, Generation, OperatorSettings};
+use blindlist_protocol::{DeploymentSpec, Generation, LinkProfile, OperatorSettings};
 use blindlist_server::create_coding;
 use blindlist_table::{ROW_SIZE, SUBTABLE_COUNT};
 
@@ -57,7 +57,7 @@ impl CellLoad {
     /// `scan_rate` is table bytes times slots per second on one CPU.
     pub fn new(spec: &DeploymentSpec, scan_rate: f64) -> Result<Self> {
         let DeploymentSpec { generation, settings, .. } = spec;
-        let slots_per_second = get_cell_slot_rate(generation, settings);
+        let slots_per_second = get_cell_slot_rate(&spec.create_link_profile(), settings);
         let link_cpus = get_link_cpus(spec)?;
         let member_count = f64::from(generation.frontends_per_client);
         Ok(Self {
@@ -74,20 +74,20 @@ impl CellLoad {
 }
 
 /// Returns the slots per second of one client.
-pub fn get_client_slot_rate(generation: &Generation) -> f64 {
-    f64::from(generation.slots_per_request) / generation.request_interval().as_secs_f64()
+pub fn get_client_slot_rate(link_profile: &LinkProfile) -> f64 {
+    f64::from(link_profile.slots_per_request) / link_profile.request_interval().as_secs_f64()
 }
 
 /// Returns the slots per second of one cell when every lease is taken.
-pub fn get_cell_slot_rate(generation: &Generation, settings: &OperatorSettings) -> f64 {
-    settings.groups_per_cell as f64 * f64::from(settings.leases_per_group) * get_client_slot_rate(generation)
+pub fn get_cell_slot_rate(link_profile: &LinkProfile, settings: &OperatorSettings) -> f64 {
+    settings.groups_per_cell as f64 * f64::from(settings.leases_per_group) * get_client_slot_rate(link_profile)
 }
 
 /// Returns the CPUs for one end of all links between the frontends and the workers of a cell.
 pub fn get_link_cpus(spec: &DeploymentSpec) -> Result<f64> {
-    let DeploymentSpec { generation, settings, .. } = spec;
+    let settings = &spec.settings;
     let layout = create_batch_layout(spec)?;
-    let link_count = settings.get_frontend_count(generation) * settings.get_worker_count();
+    let link_count = settings.get_frontend_count(&spec.create_link_profile()) * settings.get_worker_count();
     let size_factor = ((layout.keys_size + layout.answer_size) as f64 / LINK_SLOT_SIZE).max(1.0);
     let slots_per_second = (link_count * layout.slot_count) as f64 / settings.batch_interval().as_secs_f64();
     Ok(slots_per_second * size_factor * LINK_SECONDS_PER_SLOT)
@@ -96,7 +96,7 @@ pub fn get_link_cpus(spec: &DeploymentSpec) -> Result<f64> {
 /// Returns the sizes on a link between a frontend and a worker.
 pub fn create_batch_layout(spec: &DeploymentSpec) -> Result<BatchLayout> {
     let coding = create_coding(spec.generation.validate()?, &spec.settings)?;
-    Ok(BatchLayout::new(&spec.generation, &spec.settings, coding.slice_answer_size())?)
+    Ok(BatchLayout::new(&spec.create_link_profile(), &spec.settings, coding.slice_answer_size())?)
 }
 
 /// Returns the row bytes that a cell scans for one slot, parity included.

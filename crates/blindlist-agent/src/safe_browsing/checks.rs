@@ -52,9 +52,9 @@ impl RequestChecker {
         urls: Vec<Vec<u8>>,
         timeout: Duration,
     ) -> Result<Answers, ApiError> {
-        let generation = self.checker.get_generation();
+        let link_profile = self.checker.get_link_profile();
         let permit = self.wait_permits.try_acquire();
-        let can_wait = permit.is_ok() || generation.request_interval() <= MAX_SHORT_TICK;
+        let can_wait = permit.is_ok() || link_profile.request_interval() <= MAX_SHORT_TICK;
         let results = self.collect_results(caller, &urls, if can_wait { timeout } else { Duration::ZERO }).await;
         let has_valid_url = !results.iter().all(is_invalid_url);
         let errors = results.iter().enumerate().filter_map(|(index, result)| match *result {
@@ -66,7 +66,7 @@ impl RequestChecker {
         // A timeout may only be the consequence of another refusal, which has ended the request.
         let error = errors.min_by_key(|&(_, reason, suspected)| (reason == Refusal::Timeout, !suspected));
         if let Some((index, reason, suspected)) = error {
-            let has_prefilter = generation.prefilter_bits.is_some();
+            let has_prefilter = link_profile.prefilter_bits.is_some();
             let format_field = |index| format!("{field_name}[{index}]");
             let other_indices = (0..results.len()).filter(|&other| other != index && is_dangerous(&results[other]));
             let error = ApiError::from_refusal(&format_field(index), reason, suspected, has_prefilter);
@@ -80,7 +80,7 @@ impl RequestChecker {
         let versions = reports.iter().filter_map(|report| report.version);
         let validity = versions.map(|version| self.checker.get_remaining_validity(read_clock(), version)).min();
         // Version numbers are comparable only within one generation.
-        let is_same_generation = self.checker.get_generation() == generation;
+        let is_same_generation = self.checker.get_link_profile() == link_profile;
         let cache_duration = CacheDuration::new(validity.filter(|_| is_same_generation).unwrap_or_default());
         Ok(Answers { reports, cache_duration })
     }

@@ -53,8 +53,8 @@ impl MockService {
             let mut frontend = MockFrontend {
                 listener: Listener::new(identity, trust.get_prologue(), Box::new(OsRandom), 0, limits),
                 schedule: Schedule::new(read_clock().time + phase, interval),
-                layout: ClientLayout::new(trust.generation())?,
-                max_delta_size: trust.generation().get_max_lane_delta_size(),
+                layout: ClientLayout::new(trust.link_profile())?,
+                max_delta_size: trust.link_profile().get_max_lane_delta_size(),
                 versions: Arc::clone(&versions),
                 requests: Vec::new(),
             };
@@ -67,7 +67,8 @@ impl MockService {
     pub fn sign_version(&mut self, filter: Option<[u8; 32]>, delta: &[u8], issue_time: u64) -> CertifiedManifest {
         let zero = Digest::default();
         let manifest = Manifest {
-            generation: self.trust.generation_digest(),
+            deployment: self.trust.deployment_id(),
+            extension: None,
             number: self.newest.number + 1,
             epoch: u64::MAX,
             parent: self.newest,

@@ -47,7 +47,8 @@ fn print_link_bytes(max_records: u64) -> Result {
     let get_size = |shape: Shape| shape.datagram_count * (shape.datagram_size + UDP_AND_IPV4_HEADER_SIZE);
     for lane_bytes in [generation.client_lane_bytes, 128, 300, 400, 800] {
         generation.client_lane_bytes = lane_bytes;
-        let ClientLayout { request_shape, response_shape, slot, fragments, .. } = ClientLayout::new(&generation)?;
+        let ClientLayout { request_shape, response_shape, slot, fragments, .. } =
+            ClientLayout::new(&generation.create_link_profile())?;
         let (share_size, fragment_count) = (slot.get_share_size(), fragments.get_fragment_count());
         let link_count = 2 * usize::from(generation.frontends_per_client);
         let tick_size = link_count * (get_size(request_shape) + get_size(response_shape));

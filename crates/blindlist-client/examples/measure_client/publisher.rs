@@ -30,7 +30,7 @@ impl MockPublisher {
         fs::write(directory.join("client.toml"), toml::to_string(&service.deployment.get_client_config())?)?;
         let table =
             Table::build(Geometry::new(spec.generation.max_records)?, [0; 32], (0..record_count).map(create_record))?;
-        let format = spec.generation.get_prefilter_format().ok_or("the profile has no prefilter")?;
+        let format = spec.create_link_profile().get_prefilter_format().ok_or("the profile has no prefilter")?;
         let state = PrefilterState::from_table(format, &table, &PopularSites::default())?;
         Ok(Self { writer: service.create_writer(&directory.join("files"))?, service, table, state })
     }

@@ -168,7 +168,7 @@ impl FilterLoader {
             let listing_deadline = *self.listing_deadline.get_or_insert(now.time + LISTING_TIMEOUT);
             let (mut need, is_needed) = self.read_need(checker, now);
             need.is_listing_expected = self.has_links && need.served_number.is_none() && now.time < listing_deadline;
-            let poll_interval = shared.trust.generation().freshness();
+            let poll_interval = shared.trust.link_profile().freshness();
             let filter_number = need.filter.as_ref().map(VersionedFilter::get_number);
             self.record_filter_number(filter_number);
             if !is_needed {
@@ -272,12 +272,12 @@ impl FilterLoader {
         let (shared, status) = (checker.get_shared(), checker.get_status(now));
         let view = lock(&shared.view).clone();
         let filter = view.get_filter().filter(|filter| {
-            filter.version.manifest().generation == shared.trust.generation_digest()
+            filter.version.manifest().deployment == shared.trust.deployment_id()
                 && (!self.has_links || status.filter_version.is_some())
         });
         let (served_number, served_id) =
             (status.version.and(status.served_version), status.version.and(view.get_version_id()));
-        let freshness_seconds = shared.trust.generation().freshness().as_secs();
+        let freshness_seconds = shared.trust.link_profile().freshness().as_secs();
         let is_stale = filter.is_some_and(|filter| {
             now.unix_seconds.saturating_sub(filter.version.manifest().issue_time) > freshness_seconds
         });
@@ -368,7 +368,7 @@ impl FilterLoader {
             first_error.get_or_insert(error);
         }
         // A source that has failed, or was not asked, probably has the version that is overdue at the others.
-        let is_overdue = min_age_seconds > shared.trust.generation().freshness().as_secs();
+        let is_overdue = min_age_seconds > shared.trust.link_profile().freshness().as_secs();
         self.is_outdated = !self.has_links && (are_all_old || is_overdue && old_filters.len() < self.sources.len());
         old_filters.into_iter().max_by_key(VersionedFilter::get_number).map(StepOutcome::Complete).ok_or_else(|| {
             first_error

@@ -64,7 +64,7 @@ impl ClientNode {
     }
 
     pub(super) fn start_joining(&mut self, now: Time, reason: JoinReason) {
-        let interval = self.shared.trust.generation().request_interval();
+        let interval = self.shared.trust.link_profile().request_interval();
         let joining = Mode::Joining { timeout: now + JOIN_TIMEOUT, reason };
         let mode = if interval > JOIN_INTERVAL { joining } else { Mode::Querying };
         self.set_mode(mode, now, interval.min(JOIN_INTERVAL));
@@ -72,7 +72,7 @@ impl ClientNode {
 
     /// Returns whether the new mode has its own schedule, so that the current tick is dropped.
     pub(super) fn update_mode(&mut self, now: Time) -> bool {
-        let request_interval = self.shared.trust.generation().request_interval();
+        let request_interval = self.shared.trust.link_profile().request_interval();
         let is_admitted = self.links.iter().all(|link| link.get_serving_mask() != 0);
         self.is_service_full &= !is_admitted;
         if self.links.iter().any(OperatorLink::is_service_full) {
@@ -104,7 +104,7 @@ impl ClientNode {
             // The backoff counts from the last request, so that no gap after the timeout has the join pace.
             self.schedule_retry(now, Time(now.0.saturating_sub(JOIN_INTERVAL.as_nanos() as u64)), timeout);
         } else if is_joined && reason == JoinReason::Recovery {
-            let deadline = self.shared.trust.generation().deadline().min(request_interval);
+            let deadline = self.shared.trust.link_profile().deadline().min(request_interval);
             let advance = self.random.next_below((request_interval - deadline).as_nanos() as u64 + 1);
             self.links.iter_mut().for_each(|link| link.early_sequence = Some(self.sequence));
             let second_slot_time = now + (request_interval - Duration::from_nanos(advance));
@@ -122,7 +122,7 @@ impl ClientNode {
 
     /// Chooses the time of the tick after the current one, for a client that has been retrying since `start`.
     fn schedule_retry(&mut self, now: Time, start: Time, timeout: Time) {
-        let request_interval = self.shared.trust.generation().request_interval();
+        let request_interval = self.shared.trust.link_profile().request_interval();
         let interval = (JOIN_INTERVAL + (now - start) / JOIN_BACKOFF_DIVISOR).min(request_interval);
         (self.mode, self.schedule) = (Mode::Retrying { start, timeout }, Schedule::new(now + interval, interval));
     }
@@ -148,7 +148,7 @@ impl ClientNode {
 
     /// Sends nothing for a random time, after an operator has had no room.
     pub(super) fn start_backoff(&mut self, now: Time) {
-        let backoff = BACKOFF_TIME.max(self.shared.trust.generation().request_interval());
+        let backoff = BACKOFF_TIME.max(self.shared.trust.link_profile().request_interval());
         self.set_mode(Mode::Refused, now + backoff, backoff);
     }
 }

@@ -18,7 +18,7 @@ impl ClientNode {
         self.take_new_config();
         self.links.iter().for_each(|link| self.keys.select_object(now, link));
         for directories in &mut self.directories {
-            directories.select_objects(now, self.shared.trust.generation(), &self.links);
+            directories.select_objects(now, self.shared.trust.link_profile(), &self.links);
         }
         for (directories, link) in self.directories.iter_mut().zip(&mut self.links) {
             directories.check_fallback(now, link);

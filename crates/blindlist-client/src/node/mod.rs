@@ -165,7 +165,7 @@ impl ClientNode {
             keys,
             mode: Mode::Querying,
             step: TickState::Idle,
-            schedule: Schedule::new(now.time, trust.generation().request_interval()),
+            schedule: Schedule::new(now.time, trust.link_profile().request_interval()),
             last_tick_time: now.time,
             sequence: 0,
             send_times: VecDeque::new(),

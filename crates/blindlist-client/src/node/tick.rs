@@ -45,11 +45,11 @@ pub(super) fn get_first_time(send_times: SendTimes) -> Time {
 impl ClientNode {
     /// Decides everything about the request of `tick` other than the rows inside its keys.
     pub(super) fn begin_tick(&mut self, now: Time, tick: u64) {
-        let generation = self.shared.trust.generation();
-        let deadline = generation.deadline();
+        let link_profile = self.shared.trust.link_profile();
+        let deadline = link_profile.deadline();
         let (tick_time, interval) = (self.schedule.get_deadline(tick), self.schedule.get_interval());
-        if self.mode != Mode::Refused && now - self.last_tick_time > generation.get_lease_timeout()
-            || now - tick_time > generation.get_lease_timeout()
+        if self.mode != Mode::Refused && now - self.last_tick_time > link_profile.get_lease_timeout()
+            || now - tick_time > link_profile.get_lease_timeout()
         {
             return self.restart_links(now, JoinReason::Start);
         }
@@ -77,11 +77,11 @@ impl ClientNode {
         let window = (interval / 8).min(MAX_SEND_WINDOW);
         // The wake-up latency depends on CPU load, so it moves the send time only if the keys would be late otherwise.
         let start = if now - tick_time <= lead / 2 { tick_time } else { now };
-        let generation = self.shared.trust.generation();
-        let stagger = if self.get_intent() == Intent::Join { window } else { generation.get_member_stagger() };
+        let link_profile = self.shared.trust.link_profile();
+        let stagger = if self.get_intent() == Intent::Join { window } else { link_profile.get_member_stagger() };
         let mut send_times = [Time::MAX; 4];
         // A common delay would cancel in the difference of two arrival times, and leave the wake-up latencies.
-        for (index, time) in (0..2 * u32::from(generation.frontends_per_client)).zip(&mut send_times) {
+        for (index, time) in (0..2 * u32::from(link_profile.frontends_per_client)).zip(&mut send_times) {
             let window = if stagger.is_zero() { window } else { window.min(stagger) };
             let delay = Duration::from_nanos(self.random.next_below(window.as_nanos() as u64));
             *time = start + lead + stagger * (index / 2) + delay;
@@ -114,15 +114,15 @@ impl ClientNode {
 
     /// Starts the request of this tick.
     fn begin_request(&mut self, now: Time) {
-        let (generation, intent) = (self.shared.trust.generation(), self.get_intent());
+        let (link_profile, intent) = (self.shared.trust.link_profile(), self.get_intent());
         self.links.iter_mut().for_each(|link| link.begin_request(now, self.sequence, intent));
         self.sequence = self.sequence.wrapping_add(1);
         self.send_times.push_back(now);
         for link in self.links.iter().filter(|link| link.expects_response()) {
-            self.silence.record_request(link.operator, now, (2 * generation.deadline()).max(VERSION_TIMEOUT));
+            self.silence.record_request(link.operator, now, (2 * link_profile.deadline()).max(VERSION_TIMEOUT));
         }
         self.exchange_time = self.exchange_time.min(self.silence.get_deadline().max(now));
-        let history_time = (2 * generation.deadline()).max(MAX_ROUND_TRIP_TIME);
+        let history_time = (2 * link_profile.deadline()).max(MAX_ROUND_TRIP_TIME);
         if self.send_times.len() > MIN_SEND_TIME_COUNT && now - self.send_times[0] > history_time {
             self.send_times.pop_front();
         }
@@ -132,7 +132,7 @@ impl ClientNode {
     fn send_request(&mut self, now: Now, source_index: usize, keys: Option<&PreparedKeys>, output: &mut dyn Transmit) {
         let lane_bytes = match self.mode {
             Mode::Joining { .. } | Mode::Retrying { .. } => ClientLayout::JOIN_LANE_BYTES,
-            Mode::Querying => self.shared.trust.generation().client_lane_bytes as usize,
+            Mode::Querying => self.shared.trust.link_profile().client_lane_bytes as usize,
             Mode::Releasing | Mode::Refused => 0,
         };
         let (link, member_index) = (&mut self.links[source_index % 2], source_index / 2);

@@ -78,7 +78,7 @@ impl OperatorLink {
     ) -> Self {
         let mut link = Self {
             key_digest: trust.get_key_digest(operator.into()),
-            outage: OutageDetector::new(trust.generation()),
+            outage: OutageDetector::new(trust.link_profile()),
             is_group_failing: false,
             trust,
             operator,
@@ -228,7 +228,7 @@ impl OperatorLink {
     /// Starts again in a random group, with nothing that ties the new sessions to the previous ones.
     pub fn restart(&mut self, directory: Arc<Directory>, route: u32, random: &mut dyn Random) {
         (self.directory, self.route, self.group_position, self.full_group_count) = (directory, route, None, 0);
-        self.outage = OutageDetector::new(self.trust.generation());
+        self.outage = OutageDetector::new(self.trust.link_profile());
         self.join_next_group(random);
     }
 
@@ -238,7 +238,7 @@ impl OperatorLink {
             self.ticket.is_some() && member.link.is_replaced_without_restart()
                 || member.handshake_count >= MAX_HANDSHAKE_COUNT
         };
-        self.trust.generation().has_long_tick() && self.members.iter().any(has_new_address)
+        self.trust.link_profile().has_long_tick() && self.members.iter().any(has_new_address)
     }
 
     /// Returns whether the request to `member_index` has the slots.
@@ -246,7 +246,7 @@ impl OperatorLink {
     /// Without a ticket each member grants its own lease, so the workers would scan each slot twice. After a long
     /// outage that would hold for all clients for a whole tick.
     pub fn has_slots(&self, now: Now, member_index: usize) -> bool {
-        !self.trust.generation().has_long_tick()
+        !self.trust.link_profile().has_long_tick()
             || self.get_serving_mask() != 0
             || self.ticket.is_some_and(|(ticket, _)| now.unix_seconds <= ticket.not_after)
             || self.members[..member_index].iter().all(|member| !member.has_sent_frames)
@@ -415,7 +415,7 @@ impl OperatorLink {
         source: SocketAddr,
         datagram: &'a mut [u8],
     ) -> Option<Frames<'a>> {
-        self.members[member_index].open_datagram(now, self.trust.generation().get_lease_timeout(), source, datagram)
+        self.members[member_index].open_datagram(now, self.trust.link_profile().get_lease_timeout(), source, datagram)
     }
 
     /// Starts a trial of a random other group. The members take turns, since either may be the one that returns.
@@ -474,7 +474,7 @@ impl OperatorLink {
             NodeId::new(self.operator, Role::Frontend, group.index as usize * group.frontends.len() + member_index);
         let (address, prologue) = (group.frontends[member_index], self.trust.get_prologue());
         let mut link = ClientLink::new(address, node.into(), self.shape, self.route, prologue, self.trust.clone());
-        if self.trust.generation().has_long_tick() {
+        if self.trust.link_profile().has_long_tick() {
             link.enable_standby_probe();
         }
         Member::new(link)

@@ -4,7 +4,7 @@
 
 use std::time::Duration;
 
-use blindlist_protocol::Generation;
+use blindlist_protocol::LinkProfile;
 use blindlist_protocol::messages::client::ResponseStatus;
 use blindlist_protocol::messages::fragments::FragmentHeader;
 use blindlist_runtime::{Random, Time};
@@ -26,9 +26,9 @@ pub(super) struct OutageDetector {
 }
 
 impl OutageDetector {
-    pub fn new(generation: &Generation) -> Self {
+    pub fn new(link_profile: &LinkProfile) -> Self {
         Self {
-            timeout: MIN_OUTAGE_TIMEOUT.max(3 * generation.request_interval()),
+            timeout: MIN_OUTAGE_TIMEOUT.max(3 * link_profile.request_interval()),
             has_share: false,
             has_refusal: false,
             remaining_time: None,

@@ -48,7 +48,7 @@ impl Member {
         if let Some(session) = &mut self.provisional {
             session.request_count += 1;
             let duration = now.time - session.start_time;
-            if session.request_count > MIN_REQUEST_COUNT && duration > 8 * trust.generation().deadline() {
+            if session.request_count > MIN_REQUEST_COUNT && duration > 8 * trust.link_profile().deadline() {
                 self.provisional_retry_time = now.time + duration;
                 self.authenticate_session(now, trust);
             } else if self.link.is_authorized_by(now, &**trust) {

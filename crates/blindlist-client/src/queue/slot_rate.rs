@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use blindlist_protocol::Generation;
+use blindlist_protocol::LinkProfile;
 
 #[derive(Clone, Copy)]
 pub(crate) struct SlotRate {
@@ -13,9 +13,9 @@ pub(crate) struct SlotRate {
 }
 
 impl SlotRate {
-    pub fn new(generation: &Generation) -> Self {
-        let (request_interval, deadline) = (generation.request_interval(), generation.deadline());
-        Self { request_interval, slots_per_request: generation.slots_per_request.into(), deadline }
+    pub fn new(link_profile: &LinkProfile) -> Self {
+        let (request_interval, deadline) = (link_profile.request_interval(), link_profile.deadline());
+        Self { request_interval, slots_per_request: link_profile.slots_per_request.into(), deadline }
     }
 
     /// Returns the slots that are sent and answered within `duration`, whatever the phase of the requests is.

@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, OnceLock, Weak};
 use std::time::Duration;
 
-use blindlist_protocol::{Directory, Generation, KeyStatement, Operator, SavedVersion, Signed, Trust};
+use blindlist_protocol::{Directory, KeyStatement, LinkProfile, Operator, SavedVersion, Signed, Trust};
 use blindlist_runtime::{Now, Time, lock};
 use blindlist_url::MAX_EXPRESSION_COUNT;
 
@@ -85,17 +85,17 @@ pub(crate) struct QueueState {
 
 impl Shared {
     pub fn new(trust: Arc<Trust>, store: Arc<dyn ClientStore>, options: &ClientOptions) -> Self {
-        let generation = trust.generation();
-        let timeout = options.check_timeout.unwrap_or_else(|| get_default_timeout(generation));
-        let request_count = (timeout.as_millis() / 2 / u128::from(generation.request_interval_ms)).clamp(1, 1 << 16);
-        let capacity = request_count as usize * usize::from(generation.slots_per_request);
-        let queue = CheckQueue::new(SlotRate::new(generation), capacity, options.cache_capacity);
-        let view = ListView::new(generation.get_slot_kind(), queue.answered_version.clone()).into();
+        let link_profile = trust.link_profile();
+        let timeout = options.check_timeout.unwrap_or_else(|| get_default_timeout(link_profile));
+        let request_count = (timeout.as_millis() / 2 / u128::from(link_profile.request_interval_ms)).clamp(1, 1 << 16);
+        let capacity = request_count as usize * usize::from(link_profile.slots_per_request);
+        let queue = CheckQueue::new(SlotRate::new(link_profile), capacity, options.cache_capacity);
+        let view = ListView::new(link_profile.slot_kind, queue.answered_version.clone()).into();
         let state = QueueState {
             queue,
             link_status: ClientStatus::default(),
             large_successor: None,
-            protection: ProtectionMonitor::new(generation, capacity),
+            protection: ProtectionMonitor::new(link_profile, capacity),
             filter_updates: Vec::new(),
             faults: Faults::default(),
             unsaved_directories: Vec::new(),
@@ -240,13 +240,13 @@ impl Shared {
     }
 }
 
-fn get_default_timeout(generation: &Generation) -> Duration {
-    let interval = generation.request_interval();
-    let largest_check = interval * (MAX_EXPRESSION_COUNT as u32).div_ceil(generation.slots_per_request.into());
+fn get_default_timeout(link_profile: &LinkProfile) -> Duration {
+    let interval = link_profile.request_interval();
+    let largest_check = interval * (MAX_EXPRESSION_COUNT as u32).div_ceil(link_profile.slots_per_request.into());
     // Two waits for a tick, the time until a lost slot is given up, and the deadline of its repetition.
-    let retry_time = 2 * interval + generation.deadline() * 5 / 2;
+    let retry_time = 2 * interval + link_profile.deadline() * 5 / 2;
     // Without a prefilter, the largest check must be answered in time behind the full queue of another caller.
-    let answer_time = generation.deadline() * generation.prefilter_bits.is_none().into();
+    let answer_time = link_profile.deadline() * link_profile.prefilter_bits.is_none().into();
     retry_time.max(
         2 * Duration::from_millis(1500)
             .max((largest_check + answer_time).min(Duration::from_secs(15)))

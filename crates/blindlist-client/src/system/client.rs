@@ -170,8 +170,7 @@ impl Connections {
             self.replace_candidate(Some(previous));
         } else if !self.candidate.as_ref().is_some_and(is_same) {
             let trust = Trust::new(&config.trust)?;
-            let is_same_generation =
-                |other: &&Connection| other.shared.trust.generation_digest() == trust.generation_digest();
+            let is_same_generation = |other: &&Connection| other.shared.trust.deployment_id() == trust.deployment_id();
             let store = match self.iter_all().find(is_same_generation) {
                 Some(other) => other.store.clone(),
                 None => self.directory.as_ref().map(|directory| Arc::new(directory.open_store(&trust))),
@@ -196,7 +195,7 @@ impl Connections {
 
     /// Forgets a version once no ancestor of it can be valid, so that a restore with lower numbers takes over too.
     fn record_active_version(&mut self, now: Time) {
-        self.newest_version.take_if(|(_, time)| now - *time > self.active.shared.trust.generation().freshness());
+        self.newest_version.take_if(|(_, time)| now - *time > self.active.shared.trust.link_profile().freshness());
         let number = self.active.get_status().version.map(|_| lock(&self.active.shared.view).get_newest_number());
         self.newest_version = self.newest_version.max(number.zip(Some(now)));
     }
@@ -212,7 +211,7 @@ impl Connections {
             |connection: &Connection| Some(Arc::clone(&lock(&connection.shared.view).get_filter()?.version));
         let is_older = get_version(&self.active).zip(get_version(candidate)).is_some_and(|(active, candidate)| {
             let (active, candidate) = (active.manifest(), candidate.manifest());
-            active.generation == candidate.generation && active.is_newer_than(candidate)
+            active.deployment == candidate.deployment && active.is_newer_than(candidate)
         });
         if is_older && now >= self.candidate_update_time {
             self.candidate_update_time = now + CANDIDATE_UPDATE_INTERVAL;
@@ -259,7 +258,7 @@ impl Connections {
 /// Advances the change until it is complete or the client is dropped.
 fn complete_change(handle: &Weak<Mutex<Option<Connections>>>) {
     let advance = |connections: &mut Connections| {
-        let interval = connections.active.shared.trust.generation().request_interval() / 8;
+        let interval = connections.active.shared.trust.link_profile().request_interval() / 8;
         let is_unfinished = connections.advance_change(read_clock().time);
         is_unfinished.then(|| (interval.max(MIN_CHANGE_POLL_INTERVAL), std::mem::take(&mut connections.stopped)))
     };

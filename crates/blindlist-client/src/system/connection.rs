@@ -126,7 +126,7 @@ impl Connection {
             return !status.needs_filter_file;
         }
         let has_filter =
-            self.shared.trust.generation().prefilter_bits.is_none() || status.filter_version == status.version;
+            self.shared.trust.link_profile().prefilter_bits.is_none() || status.filter_version == status.version;
         // The slots of a reused connection may have been verified long ago.
         let is_failing = matches!(
             status.protection.get_cause(),

@@ -145,7 +145,7 @@ impl LoaderTask {
 
 fn install_stored_filter(shared: &Shared, loader: &FilterLoader, filter: VersionedFilter) {
     // That of another generation only makes URLs suspected, so the links do not learn of it.
-    if filter.version.manifest().generation != shared.trust.generation_digest() {
+    if filter.version.manifest().deployment != shared.trust.deployment_id() {
         shared.set_first_filter(filter);
         shared.update_protection(read_clock().time);
         return shared.restart_checks(read_clock);

@@ -35,7 +35,7 @@ impl StateDirectory {
 
     /// Returns the store of the generation of `trust`.
     pub fn open_store(&self, trust: &Trust) -> GenerationStore {
-        let path = self.path.join(format!("{GENERATION_PREFIX}{}", &trust.generation_digest().to_string()[..16]));
+        let path = self.path.join(format!("{GENERATION_PREFIX}{}", &trust.deployment_id().to_string()[..16]));
         let result = self.lock_file.as_ref().map_err(|&fault| fault).and_then(|_| {
             if !path.symlink_metadata().is_ok_and(|metadata| metadata.is_dir()) {
                 remove_entry(&path);
@@ -52,7 +52,7 @@ impl StateDirectory {
     pub fn open_first_store(&self, trust: &Trust) -> GenerationStore {
         let mut store = self.open_store(trust);
         store.remove_unused_files();
-        if trust.generation().prefilter_bits.is_none() {
+        if trust.link_profile().prefilter_bits.is_none() {
             self.remove_other_generations(&[&store]);
         }
         store.predecessors = Vec::from_iter(self.list_other_generations(&[&store])).into();

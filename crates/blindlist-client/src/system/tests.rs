@@ -51,11 +51,12 @@ impl Fixture {
         let (trust, root) = (Arc::new(Trust::new(&deployment.trust).unwrap()), tempfile::tempdir().unwrap());
         let records = (0..RECORD_COUNT).map(|index| Record::new(compute_hash(index), ThreatType::Malware, "").unwrap());
         let table = Table::build(trust.geometry(), [0; 32], records).unwrap();
-        let format = spec.generation.get_prefilter_format().unwrap();
+        let format = spec.create_link_profile().get_prefilter_format().unwrap();
         let state = PrefilterState::from_table(format, &table, &PopularSites::default()).unwrap();
         let (zero, filter) = (Digest::default(), ByteArray(state.filter().digest()));
         let manifest = Manifest {
-            generation: trust.generation_digest(),
+            deployment: trust.deployment_id(),
+            extension: None,
             number: 1,
             epoch: 0,
             parent: VersionId::default(),
@@ -491,9 +492,6 @@ fn state_directory_of_release_0_2_0_opens() {
         // The second site is in the log, and not in the snapshot.
         let is_matched = |site| filter.contents.filter.locate(&hash_expression(site)).unwrap() != Location::Absent;
         assert_eq!(["listed-3.example/", "added.example/", "unlisted.example/"].map(is_matched), [true, true, false]);
-        assert_eq!(
-            (filter.version.manifest().generation, store.save_filter(&filter)),
-            (trust.generation_digest(), Ok(()))
-        );
+        assert_eq!((filter.version.manifest().deployment, store.save_filter(&filter)), (trust.deployment_id(), Ok(())));
     }
 }

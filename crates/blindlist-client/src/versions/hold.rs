@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use blindlist_protocol::{Generation, Operator};
+use blindlist_protocol::{LinkProfile, Operator};
 use blindlist_runtime::Time;
 
 /// Any ten consecutive requests, which is the timeout of a check, have a run of this many slots on one version.
@@ -28,13 +28,13 @@ struct VersionChange {
 }
 
 /// Returns the time from the first request of a run to its last.
-fn get_run_time(generation: &Generation) -> Duration {
-    generation.request_interval() * (RUN_SLOT_COUNT.div_ceil(generation.slots_per_request.into()) - 1)
+fn get_run_time(link_profile: &LinkProfile) -> Duration {
+    link_profile.request_interval() * (RUN_SLOT_COUNT.div_ceil(link_profile.slots_per_request.into()) - 1)
 }
 
 /// The first change after a run may be only to a delta from the lanes, and a burst of versions may span two listings.
-fn allows_any_change(generation: &Generation, run_end: Time, now: Time) -> bool {
-    now - run_end <= generation.request_interval() * 3 / 2
+fn allows_any_change(link_profile: &LinkProfile, run_end: Time, now: Time) -> bool {
+    now - run_end <= link_profile.request_interval() * 3 / 2
 }
 
 impl VersionHold {
@@ -43,30 +43,30 @@ impl VersionHold {
         *time = request_time.max(*time);
     }
 
-    pub fn record_change(&mut self, generation: &Generation, now: Time) {
-        let previous = self.last_change.filter(|change| allows_any_change(generation, change.run_end, now));
+    pub fn record_change(&mut self, link_profile: &LinkProfile, now: Time) {
+        let previous = self.last_change.filter(|change| allows_any_change(link_profile, change.run_end, now));
         self.last_change =
             Some(VersionChange { run_end: previous.map_or(now, |change| change.run_end), change_time: now });
     }
 
     /// Returns whether the version, which is valid until `expiry`, should stay.
-    pub fn is_active(&self, generation: &Generation, expiry: Time, now: Time) -> bool {
+    pub fn is_active(&self, link_profile: &LinkProfile, expiry: Time, now: Time) -> bool {
         // Lanes alone need time to catch up. With a short freshness bound, that time must leave room for a run.
-        let (bound, tick) = (generation.freshness(), generation.request_interval());
+        let (bound, tick) = (link_profile.freshness(), link_profile.request_interval());
         let catch_up_time =
             (bound / 2).min(bound.saturating_sub(tick * (RUN_SLOT_COUNT + ADOPTION_TICK_COUNT))).max(2 * tick);
         expiry - now > catch_up_time
             && self.last_change.is_some_and(|VersionChange { run_end, change_time }| {
-                !allows_any_change(generation, run_end, now) && !self.is_run_complete(generation, change_time, now)
+                !allows_any_change(link_profile, run_end, now) && !self.is_run_complete(link_profile, change_time, now)
             })
     }
 
     /// A run ends with the statuses for its last request, so that the client moves on to the newest version in them.
-    fn is_run_complete(&self, generation: &Generation, start: Time, now: Time) -> bool {
+    fn is_run_complete(&self, link_profile: &LinkProfile, start: Time, now: Time) -> bool {
         // A request just after the change may find the checks still waiting for the new prefilter.
-        let (run_time, start) = (get_run_time(generation), start + generation.request_interval() / 8);
+        let (run_time, start) = (get_run_time(link_profile), start + link_profile.request_interval() / 8);
         run_time.is_zero()
             || self.answered_times.iter().all(|&time| time - start > run_time)
-            || now - start > run_time + generation.request_interval() + generation.deadline()
+            || now - start > run_time + link_profile.request_interval() + link_profile.deadline()
     }
 }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use blindlist_protocol::messages::client::{ResponseStatus, TagKey, VersionTag, compute_version_tag};
-use blindlist_protocol::{Generation, MAX_LISTED_VERSIONS, VersionId};
+use blindlist_protocol::{LinkProfile, MAX_LISTED_VERSIONS, VersionId};
 use blindlist_runtime::Time;
 
 /// The listings whose expiry is remembered.
@@ -39,10 +39,10 @@ pub(crate) struct Listings {
 
 impl Listings {
     /// Records the validities of a status that answers the request sent at `request_time`.
-    pub fn record_validities(&mut self, generation: &Generation, request_time: Time, status: &ResponseStatus) {
+    pub fn record_validities(&mut self, link_profile: &LinkProfile, request_time: Time, status: &ResponseStatus) {
         for (listing, validity_ms) in iter_listings(status) {
             let expiry = self.expiries.entry(listing).or_default();
-            *expiry = (*expiry).max(request_time + generation.discount_validity(validity_ms));
+            *expiry = (*expiry).max(request_time + link_profile.discount_validity(validity_ms));
         }
         // Dropping by expiry and not by number means that invented, high numbers do not stay for ever.
         while self.expiries.len() > MAX_LISTING_COUNT

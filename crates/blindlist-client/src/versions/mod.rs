@@ -208,7 +208,7 @@ impl VersionTracker {
     /// Until they arrive, a suspected URL would need two slots for each expression, which can exceed the queue.
     pub fn get_filter_lag_time(&self) -> Option<Time> {
         let is_lagging = self.get_filter_number()? < self.get_current_number() && self.switch_time < self.filter_expiry;
-        (is_lagging && self.trust.generation().get_slot_kind() == SlotKind::Located).then_some(self.switch_time)
+        (is_lagging && self.trust.link_profile().slot_kind == SlotKind::Located).then_some(self.switch_time)
     }
 
     /// Returns, once, whether version numbers have changed their meaning.
@@ -218,7 +218,7 @@ impl VersionTracker {
 
     /// Records the versions of a status that answers the request sent at `request_time`.
     pub fn handle_listing(&mut self, operator: Operator, request_time: Time, status: &ResponseStatus) {
-        self.listings[operator.index()].record_validities(self.trust.generation(), request_time, status);
+        self.listings[operator.index()].record_validities(self.trust.link_profile(), request_time, status);
         self.hold.record_status(operator, request_time);
         self.limit_revoked_versions(request_time);
     }
@@ -227,7 +227,7 @@ impl VersionTracker {
     fn limit_revoked_versions(&mut self, now: Time) {
         let serial = self.trust.get_key_serial(Party::Publisher);
         if std::mem::replace(&mut self.key_serial, serial) != serial {
-            self.revocation_deadline = now + self.trust.generation().freshness() / 2;
+            self.revocation_deadline = now + self.trust.link_profile().freshness() / 2;
         }
         let (filter_id, deadline) = (self.get_filter_id(), self.revocation_deadline);
         let saved = self.manifests.values().chain(&self.current).chain(&self.filter_version);
@@ -260,7 +260,7 @@ impl VersionTracker {
             self.get_filter_id().filter(|id| self.get_newest_common_number().is_some_and(|number| number < id.number));
         let since = self.filter_ahead_since.filter(|&(id, _)| Some(id) == ahead).map_or(now, |(_, time)| time);
         self.filter_ahead_since = ahead.zip(Some(since));
-        if now - since > self.trust.generation().freshness() {
+        if now - since > self.trust.link_profile().freshness() {
             self.discard_filter();
         }
     }
@@ -277,11 +277,11 @@ impl VersionTracker {
         if self.get_filter_validity().is_none_or(|(_, expiry)| now >= expiry) {
             self.min_filter_number = self.get_current_number();
         }
-        let generation = self.trust.generation();
-        self.is_held = self.hold.is_active(generation, self.get_fresh_version().valid_until, now)
+        let link_profile = self.trust.link_profile();
+        self.is_held = self.hold.is_active(link_profile, self.get_fresh_version().valid_until, now)
             && !self.current.as_ref().is_some_and(|current| self.is_restore_served(current, now))
             && self.is_current_served()
-            && (generation.prefilter_bits.is_none() || self.is_filter_current())
+            && (link_profile.prefilter_bits.is_none() || self.is_filter_current())
             && !links.iter().any(is_silent);
         self.advance_filter(now);
         if let Some(version) = self.get_filter_id().filter(|version| version.number >= self.min_filter_number) {
@@ -317,7 +317,7 @@ impl VersionTracker {
             version.id() == current.id()
                 || version.manifest().is_newer_than(current.manifest())
                 // A restore has found no evidence of the current version, not even in the clocks.
-                || now - self.switch_time > self.trust.generation().freshness()
+                || now - self.switch_time > self.trust.link_profile().freshness()
                     && now >= self.get_version_expiry(current.id())
         })
     }
@@ -344,7 +344,7 @@ impl VersionTracker {
         let previous = self.current.replace(version).map(|previous| previous.id());
         if previous != Some(id) {
             self.switch_time = now;
-            previous.inspect(|_| self.hold.record_change(self.trust.generation(), now));
+            previous.inspect(|_| self.hold.record_change(self.trust.link_profile(), now));
         }
     }
 

@@ -71,7 +71,7 @@ impl VersionTracker {
     }
 
     fn create_update_target(&self, number: u64) -> (ObjectName, usize) {
-        let max_delta_size = self.trust.generation().get_max_lane_delta_size() as usize;
+        let max_delta_size = self.trust.link_profile().get_max_lane_delta_size() as usize;
         (ObjectName::FilterUpdate(number), CertifiedManifest::MAX_SIZE + max_delta_size)
     }
 
@@ -105,7 +105,7 @@ impl VersionTracker {
             return Some(self.prefetched.insert(issued).id());
         }
         let saved = self.insert_if_served(&issued, now.time)?;
-        let max_size = self.trust.generation().get_max_lane_delta_size();
+        let max_size = self.trust.link_profile().get_max_lane_delta_size();
         if name == ObjectName::FilterUpdate(number) && saved.manifest().filter?.delta_size <= max_size {
             self.add_filter_files(std::iter::once(VerifiedFilterFile::from_delta(saved.clone(), signed, delta)?));
         }
@@ -122,7 +122,7 @@ impl VersionTracker {
         let is_lagging = |number: u64| number < self.get_current_number().max(newest_number.saturating_sub(1));
         // The lanes start a delta only after the previous one, so their delays would add up.
         let is_late = self.find_filter_successor().is_some_and(|number| self.common[&number] < self.switch_time);
-        self.trust.generation().prefilter_bits.is_some()
+        self.trust.link_profile().prefilter_bits.is_some()
             && !self.is_held
             && (self.get_filter_number().is_none_or(is_lagging) || is_stuck || is_late)
     }
@@ -133,7 +133,8 @@ impl VersionTracker {
     pub fn get_large_successor(&self, now: Time) -> Option<Arc<SavedVersion>> {
         let number = self.find_filter_successor()?;
         let version = self.manifests.get(&number)?;
-        let is_overdue = now >= self.filter_expiry.min(self.common[&number] + self.trust.generation().freshness() / 2);
+        let is_overdue =
+            now >= self.filter_expiry.min(self.common[&number] + self.trust.link_profile().freshness() / 2);
         (is_overdue && Some(version.manifest().parent) == self.get_filter_id() && self.get_lane_delta_size().is_none())
             .then(|| Arc::clone(version))
     }
@@ -147,7 +148,7 @@ impl VersionTracker {
     fn get_lane_delta_size(&self) -> Option<usize> {
         let manifest = self.manifests.get(&self.find_filter_successor()?)?.manifest();
         let size = manifest.filter?.delta_size;
-        (Some(manifest.parent) == self.get_filter_id() && size <= self.trust.generation().get_max_lane_delta_size())
+        (Some(manifest.parent) == self.get_filter_id() && size <= self.trust.link_profile().get_max_lane_delta_size())
             .then_some(size as usize)
     }
 }

@@ -130,7 +130,7 @@ impl ListView {
     pub fn compare_filter_history(&mut self, current: Option<&Manifest>) {
         self.is_filter_replaced = self.filter.as_ref().zip(current).is_some_and(|(filter, current)| {
             let manifest = filter.version.manifest();
-            current.generation != manifest.generation || current.replaces(manifest)
+            current.deployment != manifest.deployment || current.replaces(manifest)
         });
     }
 

@@ -25,7 +25,8 @@ fn create_filter(number: u64, history: &[u8]) -> Option<VersionedFilter> {
     let (trust, zero) = (Trust::new(&DEPLOYMENT.trust).unwrap(), Digest::default());
     let filter = Prefilter::build(40, [hash_expression("listed.test/")]).unwrap();
     let manifest = Manifest {
-        generation: trust.generation_digest(),
+        deployment: trust.deployment_id(),
+        extension: None,
         number,
         epoch: 0,
         parent: VersionId::default(),

@@ -154,7 +154,7 @@ fn assign_port_indices(file: &SiteFile, spec: &DeploymentSpec) -> BTreeMap<NodeI
     };
     let mut indices: BTreeMap<_, _> =
         (0..STORE_COUNT).map(|index| (NodeId::new(operator, Role::Store, index), index)).collect();
-    let frontend_count = spec.settings.get_frontend_count(&spec.generation);
+    let frontend_count = spec.settings.get_frontend_count(&spec.create_link_profile());
     let worker_count = spec.settings.get_worker_count();
     for &cell in &file.cells {
         let list_nodes = |role, count: usize| {

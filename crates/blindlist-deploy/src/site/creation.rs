@@ -76,7 +76,7 @@ impl SitePlan {
         for (node, host_name) in self.iter_nodes() {
             let count = match node.role {
                 Role::Worker => settings.get_worker_count(),
-                Role::Frontend => settings.get_frontend_count(&self.spec.generation),
+                Role::Frontend => settings.get_frontend_count(&self.spec.create_link_profile()),
                 Role::Store | Role::Publisher => continue,
             };
             if node.index as usize / count == self.file.cells[0] {

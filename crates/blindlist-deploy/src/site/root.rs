@@ -94,7 +94,7 @@ impl Site {
     /// Joins the three roots and the signed generation, which must be that of `spec`, in a new `trust.toml`.
     pub(super) fn write_trust_file(&self, spec: &DeploymentSpec) -> Result<(), ApiError> {
         let path = self.get_generation_file();
-        let anchors = TrustAnchors { roots: self.read_roots()?, generation: read_toml(&path)? };
+        let anchors = TrustAnchors { roots: self.read_roots()?, generation: read_toml(&path)?, link_profile: None };
         if *Trust::new(&anchors).map_err(|error| create_invalid_file_error(&path, error))?.generation()
             != spec.generation
         {
@@ -115,7 +115,7 @@ impl Site {
             .operator()
             .zip(plan.create_topology())
             .ok_or_else(|| report_invalid("the publisher has no directory"))?;
-        topology.validate(&plan.spec.generation)?;
+        topology.validate(&plan.spec.create_link_profile())?;
         topology.cells.retain(|cell| !plan.file.drained_cells.contains(&cell.index));
         if topology.cells.is_empty() {
             return Err(report_invalid("drained_cells has every cell; a directory needs at least one"));

@@ -135,9 +135,9 @@ pub fn run_load(options: &LoadOptions, interrupt: &AtomicBool) -> Result<LoadSum
 
     let mut answers = AnswerCounts::default();
     streams.into_iter().for_each(|stream| answers.merge(stream.answers));
-    let generation = config.trust.generation.get_unverified().clone();
+    let link_profile = config.trust.get_unverified_link_profile();
     let record = LoadRecord {
-        parameters: RunParameters { generation, list, initial_step, start_unix_ms: run.start_unix_ms, duration },
+        parameters: RunParameters { link_profile, list, initial_step, start_unix_ms: run.start_unix_ms, duration },
         counts,
         answers,
         publications: updater.map(|updater| list_publications(&updater, clock, final_step)),

@@ -6,7 +6,7 @@ use std::io::{self, BufReader, BufWriter, Write};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use blindlist_protocol::Generation;
+use blindlist_protocol::LinkProfile;
 use flate2::Compression;
 use flate2::read::GzDecoder;
 use flate2::write::GzEncoder;
@@ -23,7 +23,7 @@ use crate::{Limits, LoadError, Measurement, Milliseconds, Verdict};
 /// What all processes of one run have in common.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(super) struct RunParameters {
-    pub generation: Generation,
+    pub link_profile: LinkProfile,
     pub list: SyntheticList,
     pub initial_step: u64,
     pub start_unix_ms: Option<u64>,
@@ -193,7 +193,7 @@ impl LoadRecord {
 
     /// `is_whole_run` states that no process outside this record can have published.
     pub fn create_summary(&self, limits: Limits, is_whole_run: bool) -> LoadSummary {
-        let RunParameters { ref generation, initial_step, start_unix_ms, .. } = self.parameters;
+        let RunParameters { ref link_profile, initial_step, start_unix_ms, .. } = self.parameters;
         let mut result = self.answers.verify_answers(|version| Some(self.get_recorded_steps(version)), initial_step);
         // A lone process takes the list to be unchanged, unless its answers show an update.
         if !is_whole_run && self.publications.is_none() && (start_unix_ms.is_some() || result.wrong_count > 0) {
@@ -213,7 +213,7 @@ impl LoadRecord {
         let AnswerCounts { harmless_count, harmless_suspected_count, .. } = self.answers;
         let mut summary = LoadSummary {
             wrong_answers: result.wrong_count,
-            stale_versions: self.iter_staleness(&saved_offsets).filter(|&time| time > generation.freshness()).count()
+            stale_versions: self.iter_staleness(&saved_offsets).filter(|&time| time > link_profile.freshness()).count()
                 as u64,
             max_staleness_ms: Milliseconds(self.iter_staleness(&saved_offsets).max().unwrap_or_default()),
             measurement: self.counts.create_measurement(),

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use blindlist_protocol::Generation;
+use blindlist_protocol::LinkProfile;
 use serde::{Deserialize, Serialize};
 
 use super::sample::{IntervalSummary, Sample, SeriesLine, compute_rate, summarize_slots};
@@ -79,17 +79,17 @@ impl RunCounts {
     }
 
     /// Returns the slots of one process that are both sent and due within the window, whatever its sessions' phases.
-    pub fn count_due_slots(&self, generation: &Generation) -> u64 {
+    pub fn count_due_slots(&self, link_profile: &LinkProfile) -> u64 {
         let ready = self.samples.first().map(|sample| (Duration::ZERO, sample.sessions.active_clients));
         let started =
             self.samples.iter().map(|sample| (sample.offset + JOIN_ALLOWANCE, sample.sessions.started_clients));
         let mut previous_count = 0;
         let count_requests = |(start, session_count): (Duration, u64)| {
-            let time = self.duration.saturating_sub(start + generation.deadline());
+            let time = self.duration.saturating_sub(start + link_profile.deadline());
             let added_count = session_count - std::mem::replace(&mut previous_count, session_count);
-            added_count * time.div_duration_f64(generation.request_interval()) as u64
+            added_count * time.div_duration_f64(link_profile.request_interval()) as u64
         };
-        ready.into_iter().chain(started).map(count_requests).sum::<u64>() * u64::from(generation.slots_per_request)
+        ready.into_iter().chain(started).map(count_requests).sum::<u64>() * u64::from(link_profile.slots_per_request)
     }
 
     /// Returns the offset of the first sample in which 99% of the sessions use `version` or a newer one.

@@ -100,7 +100,7 @@ impl<'a> Monitor<'a> {
     }
 
     pub fn into_counts(self) -> RunCounts {
-        RunCounts { min_due_count: self.counts.count_due_slots(self.pool.generation()), ..self.counts }
+        RunCounts { min_due_count: self.counts.count_due_slots(self.pool.link_profile()), ..self.counts }
     }
 
     fn read_sample(&self, offset: Duration) -> Sample {

@@ -65,7 +65,7 @@ impl<'a, S: CheckStream> Submitter<'a, S> {
     /// Submits each check at its offset, whatever became of earlier ones. It skips those of inactive sessions.
     pub fn run(mut self, pool: &SessionPool, stop: &AtomicBool) {
         let (sender, receiver) = mpsc::channel();
-        let grace_period = pool.generation().request_interval() + RESULT_GRACE_PERIOD;
+        let grace_period = pool.link_profile().request_interval() + RESULT_GRACE_PERIOD;
         let (mut next_check, mut check_id, mut result_deadline) = (self.stream.take_check(), 0, Time::MAX);
         let mut skipped_count = 0;
         while !stop.load(Ordering::Relaxed) {

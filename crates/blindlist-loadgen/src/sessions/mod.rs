@@ -12,7 +12,7 @@ use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
 use blindlist_client::{Checker, ClientConfig, ClientNode, ClientOptions, ClientStatus, VerifiedConfig};
-use blindlist_protocol::Generation;
+use blindlist_protocol::LinkProfile;
 use blindlist_runtime::{Driver, DriverCounters, InlineExecutor, OsRandom, Time, read_clock};
 
 use self::filters::FilterInstaller;
@@ -36,7 +36,7 @@ pub(crate) struct SessionPool {
     checkers: Checkers,
     /// For each session, whether it gets checks. It is set when the session is first ready, and stays set.
     active_flags: Vec<AtomicBool>,
-    generation: Generation,
+    link_profile: LinkProfile,
     counters: Vec<Arc<DriverCounters>>,
     control: Arc<ThreadControl>,
     threads: Vec<JoinHandle<io::Result<()>>>,
@@ -51,10 +51,10 @@ impl SessionPool {
             options.groups.is_empty() || verified_config.retain_groups(&options.groups),
             "--groups names no group of an operator's directory",
         )?;
-        let generation = config.trust.generation.get_unverified().clone();
-        let filter_source = options.filter_source.clone().filter(|_| generation.prefilter_bits.is_some());
+        let link_profile = config.trust.get_unverified_link_profile();
+        let filter_source = options.filter_source.clone().filter(|_| link_profile.prefilter_bits.is_some());
         check_input(
-            filter_source.is_some() || generation.prefilter_bits.is_none(),
+            filter_source.is_some() || link_profile.prefilter_bits.is_none(),
             "the deployment has a prefilter; give the location of its files with --filter-source",
         )?;
         let checkers = (0..session_count).map(|_| OnceLock::new()).collect();
@@ -62,7 +62,7 @@ impl SessionPool {
         let mut pool = Self {
             checkers,
             active_flags,
-            generation,
+            link_profile,
             counters: Vec::new(),
             control: Arc::default(),
             threads: Vec::new(),
@@ -92,7 +92,7 @@ impl SessionPool {
         let thread_count = options.get_link_thread_count(self.len());
         let (socket_count, batch_interval) = match self.len() {
             count @ ..=MAX_SOCKET_COUNT => ((count - index).div_ceil(thread_count), Duration::ZERO),
-            _ => (1, MAX_BATCH_INTERVAL.min(self.generation.deadline() / BATCH_INTERVAL_DIVISOR)),
+            _ => (1, MAX_BATCH_INTERVAL.min(self.link_profile.deadline() / BATCH_INTERVAL_DIVISOR)),
         };
         let driver = Driver::bind(&vec![address; socket_count]).map_err(LoadError::Sessions)?;
         self.counters.push(driver.get_counters());
@@ -131,8 +131,8 @@ impl SessionPool {
         self.checkers.len()
     }
 
-    pub fn generation(&self) -> &Generation {
-        &self.generation
+    pub fn link_profile(&self) -> &LinkProfile {
+        &self.link_profile
     }
 
     /// Returns the handle of a session that gets checks.
@@ -158,7 +158,7 @@ impl SessionPool {
 
     fn is_ready(&self, status: &ClientStatus) -> bool {
         status.version.is_some()
-            && status.filter_version.is_some() == self.generation.prefilter_bits.is_some()
+            && status.filter_version.is_some() == self.link_profile.prefilter_bits.is_some()
             && status.slots.on_time + status.slots.late > 0
     }
 
@@ -179,7 +179,7 @@ impl SessionPool {
     ) -> Result<(), LoadError> {
         let (session_count, start) = (self.control.session_count.load(Ordering::Relaxed), read_clock().time);
         let ramp_duration = Duration::from_secs(session_count as u64) / options.admission_rate.get();
-        let timeout = options.get_timeout() + ramp_duration + 2 * self.generation.request_interval();
+        let timeout = options.get_timeout() + ramp_duration + 2 * self.link_profile.request_interval();
         let mut progress_time = start + PROGRESS_INTERVAL;
         loop {
             self.check_threads()?;

@@ -14,7 +14,7 @@ use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned};
 
 use super::control::WorkerStatus;
 use super::{Message, push_frame};
-use crate::{ConfigError, Generation, OperatorSettings, VersionKey};
+use crate::{ConfigError, LinkProfile, OperatorSettings, VersionKey};
 
 /// Identifies a slot on its way to the workers and back.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, FromBytes, IntoBytes, KnownLayout, Immutable, Unaligned)]
@@ -95,12 +95,12 @@ impl BatchLayout {
     ///
     /// A worker of a pool answers with a whole share, in as many parts as its datagrams require.
     pub fn new(
-        generation: &Generation,
+        link_profile: &LinkProfile,
         settings: &OperatorSettings,
         slice_answer_size: usize,
     ) -> Result<Self, ConfigError> {
-        let (format, assignment) = (generation.get_slot_format()?, settings.get_assignment());
-        let slot_count = settings.get_link_slot_count(generation);
+        let (format, assignment) = (link_profile.get_slot_format(), settings.get_assignment());
+        let slot_count = settings.get_link_slot_count(link_profile);
         let keys_size = format.get_key_range(assignment.get_subtables(0)).len();
         let (answer_size, part_count) = if assignment.is_pool() {
             let max_part_size = get_max_body_size(settings.datagram_size) - size_of::<AnswerHeader>();

@@ -20,7 +20,7 @@ use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned};
 
 use super::fragments::FragmentLayout;
 use super::{Message, ObjectName};
-use crate::{ByteArray, CLIENT_DATAGRAM_SIZE, ConfigError, Digest, Generation, SlotFormat, SlotKind, VersionId};
+use crate::{ByteArray, CLIENT_DATAGRAM_SIZE, ConfigError, Digest, LinkProfile, SlotFormat, SlotKind, VersionId};
 
 /// A frontend group's statement that a client holds a slot lease. Only frontends can check it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -157,7 +157,7 @@ impl Message for ResponseStatus {
 /// The size and count of the status in a response.
 const STATUS_FRAME: (usize, usize) = (ResponseStatus::MAX_SIZE, 1);
 
-/// The sizes on a client link, which follow from the generation alone.
+/// The sizes on a client link, which follow from the link profile alone.
 #[derive(Clone, Copy, Debug)]
 pub struct ClientLayout {
     /// The keys and the share of a slot.
@@ -176,13 +176,14 @@ impl ClientLayout {
     /// The lane room in a reply to a joining client.
     pub const JOIN_LANE_BYTES: usize = 900;
 
-    /// Computes the sizes for `generation`.
-    pub fn new(generation: &Generation) -> Result<Self, ConfigError> {
-        let slot = generation.get_slot_format()?;
-        let (fragments, response_shape) = choose_fragment_layout(generation, slot)?;
+    /// Computes the sizes for `link_profile`.
+    pub fn new(link_profile: &LinkProfile) -> Result<Self, ConfigError> {
+        link_profile.validate()?;
+        let slot = link_profile.get_slot_format();
+        let (fragments, response_shape) = choose_fragment_layout(link_profile, slot)?;
         let request_frames = [
             (RequestHeader::MAX_SIZE, 1),
-            (size_of::<SlotHeader>() + slot.get_keys_size(), generation.slots_per_request.into()),
+            (size_of::<SlotHeader>() + slot.get_keys_size(), link_profile.slots_per_request.into()),
             (ObjectName::get_short_request_size(), 1),
         ];
         Ok(Self {
@@ -200,10 +201,13 @@ impl ClientLayout {
 /// Returns the division of a share that gives the smallest response, and that response's shape.
 ///
 /// Full-size fragments suit many paired slots. With one slot, smaller ones also fill the first datagram.
-fn choose_fragment_layout(generation: &Generation, slot: SlotFormat) -> Result<(FragmentLayout, Shape), ConfigError> {
-    let (share_size, lane_bytes) = (slot.get_share_size(), generation.client_lane_bytes as usize);
+fn choose_fragment_layout(
+    link_profile: &LinkProfile,
+    slot: SlotFormat,
+) -> Result<(FragmentLayout, Shape), ConfigError> {
+    let (share_size, lane_bytes) = (slot.get_share_size(), link_profile.client_lane_bytes as usize);
     let list_frames = |layout: &FragmentLayout| {
-        [STATUS_FRAME, (layout.get_body_size(), layout.get_fragment_count() * generation.get_response_slot_count())]
+        [STATUS_FRAME, (layout.get_body_size(), layout.get_fragment_count() * link_profile.get_response_slot_count())]
     };
     if slot.kind == SlotKind::Located {
         let layout = FragmentLayout::new_coded(share_size);

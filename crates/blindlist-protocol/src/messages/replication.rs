@@ -10,7 +10,7 @@ use crate::{ConfigError, Delegated, Digest, Receipt, Replication, Role, STORE_CO
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Ballot {
     /// The digest of the configuration generation.
-    pub generation: Digest,
+    pub deployment: Digest,
     /// Unique to one publisher process. Seed files use 0, in which no store votes.
     pub epoch: u64,
     /// `None` only fences the lower epochs.
@@ -190,7 +190,7 @@ mod tests {
         let root = SecretKey::generate(&mut random);
         let secret = NodeSecret::generate(NodeId::new_publisher(u32::MAX as usize), &root, u64::MAX, None, &mut random);
         let version = VersionId { number: u64::MAX, digest: Digest::default() };
-        let ballot = Ballot { generation: Digest::default(), epoch: u64::MAX, version: Some(version) };
+        let ballot = Ballot { deployment: Digest::default(), epoch: u64::MAX, version: Some(version) };
         let report = ReplicaReport {
             sequence: u64::MAX,
             recovery: Recovery::CaughtUp,

@@ -36,7 +36,7 @@ pub(super) fn load_directories(config: &NodeConfig, trust: &Trust, now: Now) -> 
     if let Some(peer_directory) = peer_directory {
         objects.push((ObjectName::WholeDirectory(operator.other(), peer_id.serial), encode(peer_directory)));
     }
-    let group_index = config.node.index / u32::from(trust.generation().frontends_per_client);
+    let group_index = config.node.index / u32::from(trust.link_profile().frontends_per_client);
     let has_own_group = directory.groups.iter().any(|group| group.index == group_index);
     let summary = DirectorySummary { serial: directory.serial, not_after: directory.not_after, has_own_group };
     let objects = objects.into_iter().map(|(name, bytes)| (name, Object::new(Arc::new(bytes)))).collect();

@@ -77,15 +77,15 @@ impl Frontend {
     pub fn new(config: &NodeConfig, secret: NodeSecret, resources: Resources, now: Now) -> Result<Self, StartError> {
         let keys = NodeKeys::open(config, Role::Frontend, &secret, &resources, now)?;
         let trust = Arc::clone(keys.trust());
-        let generation = trust.generation();
+        let link_profile = trust.link_profile();
         let settings = &config.get_topology()?.settings;
-        let layout = ClientLayout::new(generation)?;
+        let layout = ClientLayout::new(link_profile)?;
         let ticket_key = (secret.ticket_key.as_ref())
             .ok_or_else(|| ConfigError::Invalid(format!("the secret of {} lacks ticket_key", config.node)))?;
         let mut random = resources.random;
-        let (node_index, member_count) = (config.node.index as usize, usize::from(generation.frontends_per_client));
+        let (node_index, member_count) = (config.node.index as usize, usize::from(link_profile.frontends_per_client));
         let (group_index, member_index) = (node_index / member_count, node_index % member_count);
-        let lease_timeout = generation.get_lease_timeout();
+        let lease_timeout = link_profile.get_lease_timeout();
         let leases = LeaseTable::new(
             settings.leases_per_group,
             ticket_key,
@@ -94,23 +94,26 @@ impl Frontend {
             random.fork(),
             now,
         );
-        let limits =
-            ListenerLimits::new(settings.leases_per_group as usize, SPARE_SESSION_COUNT, generation.request_interval());
+        let limits = ListenerLimits::new(
+            settings.leases_per_group as usize,
+            SPARE_SESSION_COUNT,
+            link_profile.request_interval(),
+        );
         let mut listener =
             Listener::new(secret.create_identity(), trust.get_prologue(), random.fork(), PUBLIC_SOCKET, limits);
-        listener.split_rekey_responses(generation.request_interval());
+        listener.split_rekey_responses(link_profile.request_interval());
         listener.set_executor(resources.compute_executor);
         let control_shape = ControlShapes::new(settings)?.frontend_to_store;
         let workers = Workers::new(&trust, settings, ticket_key, group_index, random.fork())?;
         let (client_count, max_lateness) =
-            (settings.get_leases_per_batch(generation), generation.request_interval() / 4);
+            (settings.get_leases_per_batch(link_profile), link_profile.request_interval() / 4);
         let interval = settings.batch_interval();
         Ok(Self {
             layout,
             listener,
             pacer: ClientPacer::new(client_count, interval, max_lateness.max(interval), &mut *random),
             links: OperatorLinks::new(config, &secret, &trust, control_shape, workers.layout.key_shape, random, now)?,
-            clients: ClientSet::new(generation, settings, leases, SlotTagger::new(ticket_key, group_index)),
+            clients: ClientSet::new(link_profile, settings, leases, SlotTagger::new(ticket_key, group_index)),
             versions: VersionSet::new(Arc::clone(&trust), settings, now.time),
             workers,
             directories: load_directories(config, &trust, now)?,

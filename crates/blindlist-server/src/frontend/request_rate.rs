@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use blindlist_protocol::Generation;
+use blindlist_protocol::LinkProfile;
 use blindlist_protocol::messages::client::SlotHeader;
 use blindlist_protocol::messages::is_sequence_after;
 use blindlist_runtime::Time;
@@ -24,12 +24,12 @@ pub(super) struct RequestRate {
 }
 
 impl RequestRate {
-    pub fn new(generation: &Generation) -> Self {
+    pub fn new(link_profile: &LinkProfile) -> Self {
         Self {
             // A sixteenth below the tick, so that a client with a fast clock is never limited.
-            request_cost: generation.request_interval() * 15 / 16,
+            request_cost: link_profile.request_interval() * 15 / 16,
             // After a pause of the frontend, the requests of at most this time arrive at once.
-            burst_tolerance: generation.get_lease_timeout(),
+            burst_tolerance: link_profile.get_lease_timeout(),
         }
     }
 
@@ -147,8 +147,8 @@ mod tests {
 
     use super::*;
 
-    fn create_generation(profile: Profile) -> Generation {
-        DeploymentSpec::new(profile, 16_000_000).unwrap().generation
+    fn create_link_profile(profile: Profile) -> LinkProfile {
+        DeploymentSpec::new(profile, 16_000_000).unwrap().create_link_profile()
     }
 
     fn compute_highest_priority(sequence: u32) -> u8 {
@@ -163,13 +163,13 @@ mod tests {
     #[test]
     fn fast_clock_loss_and_pauses_of_the_frontend_leave_every_request_conforming() {
         for (seed, profile) in (0..30).zip([Profile::Small, Profile::Reference, Profile::Fleet].into_iter().cycle()) {
-            let (generation, mut random) = (create_generation(profile), SeededRandom::new(seed));
-            let (rate, mut limiter) = (RequestRate::new(&generation), RequestLimiter::default());
+            let (link_profile, mut random) = (create_link_profile(profile), SeededRandom::new(seed));
+            let (rate, mut limiter) = (RequestRate::new(&link_profile), RequestLimiter::default());
             let (first_sequence, mut resume_time) = (random.next_u64() as u32, Time(0));
             for index in 0..5000 {
-                let send_time = Time(0) + generation.request_interval() * index * 999 / 1000;
+                let send_time = Time(0) + link_profile.request_interval() * index * 999 / 1000;
                 if random.next_below(300) == 0 {
-                    resume_time = send_time + generation.get_lease_timeout();
+                    resume_time = send_time + link_profile.get_lease_timeout();
                 }
                 if random.next_below(4) > 0 {
                     let class =
@@ -182,7 +182,7 @@ mod tests {
 
     #[test]
     fn overtaken_request_is_accepted_once_and_only_after_a_conforming_successor() {
-        let (rate, mut limiter) = (RequestRate::new(&create_generation(Profile::Fleet)), RequestLimiter::default());
+        let (rate, mut limiter) = (RequestRate::new(&create_link_profile(Profile::Fleet)), RequestLimiter::default());
         let now = Time(10_u64.pow(12));
         for (newest, expected) in [(10, vec![]), (13, vec![11, 12]), (30, vec![])] {
             limiter.classify_request(now, newest, rate);
@@ -194,7 +194,7 @@ mod tests {
 
     #[test]
     fn flood_gets_a_burst_of_five_and_a_fifteenth_more_than_one_request_per_tick() {
-        let (rate, mut limiter) = (RequestRate::new(&create_generation(Profile::Fleet)), RequestLimiter::default());
+        let (rate, mut limiter) = (RequestRate::new(&create_link_profile(Profile::Fleet)), RequestLimiter::default());
         let classes = (0..=15 * 300)
             .map(|index| limiter.classify_request(Time(10_u64.pow(12) + u64::from(index) * 100_000_000), index, rate));
         assert_eq!(classes.filter(|&class| class != Some(RateClass::OverRate)).count(), 5 + 16);
@@ -203,14 +203,14 @@ mod tests {
     #[test]
     fn client_that_skips_to_sequences_of_high_priority_gains_under_a_sixth_of_its_slots() {
         const TICK_COUNT: u32 = 1000;
-        let generation = create_generation(Profile::Fleet);
+        let link_profile = create_link_profile(Profile::Fleet);
         // The thresholds of 1.3, 1.5 and 2 times overload.
         for threshold in [60, 85, 128] {
             let (mut limiter, mut sequence, mut served_count) = (RequestLimiter::default(), 0, 0);
             for index in 0..TICK_COUNT {
                 sequence = (sequence + 1..).find(|&next| compute_highest_priority(next) >= threshold).unwrap();
-                let now = Time(0) + generation.request_interval() * index;
-                let class = limiter.classify_request(now, sequence, RequestRate::new(&generation));
+                let now = Time(0) + link_profile.request_interval() * index;
+                let class = limiter.classify_request(now, sequence, RequestRate::new(&link_profile));
                 served_count += u32::from(class == Some(RateClass::Conforming));
             }
             let fair_count = TICK_COUNT * (256 - u32::from(threshold)) / 256;

@@ -101,11 +101,11 @@ impl VersionSet {
     pub fn new(trust: Arc<Trust>, settings: &OperatorSettings, now: Time) -> Self {
         let slice_size = trust.geometry().row_count() as usize * ROW_SIZE / settings.data_shards / settings.row_ranges;
         let transfer_time = settings.control_interval() * (slice_size / settings.worker_lane_bytes) as u32;
-        let rollout_timeout = settings.get_rollout_timeout(trust.generation());
+        let rollout_timeout = settings.get_rollout_timeout(trust.link_profile());
         Self {
             start_time: now,
             rollout_timeout,
-            parity_timeout: transfer_time.min(trust.generation().freshness() / 4 - rollout_timeout),
+            parity_timeout: transfer_time.min(trust.link_profile().freshness() / 4 - rollout_timeout),
             trust,
             known: BTreeMap::new(),
             fetcher: Fetcher::default(),
@@ -130,7 +130,7 @@ impl VersionSet {
                 is_dropped: false,
                 use_time: self.start_time,
             });
-            let expiry = request_time + self.trust.generation().discount_validity(validity.validity_ms);
+            let expiry = request_time + self.trust.link_profile().discount_validity(validity.validity_ms);
             version.expiries[store_index] = version.expiries[store_index].max(expiry);
             version.grant_time = version.grant_time.max(request_time);
         }
@@ -210,7 +210,7 @@ impl VersionSet {
             .collect();
         validities.reverse();
         let newest_time = self.iter_served(now).next().and_then(|version| version.decodable_since);
-        let announcement_time = self.rollout_timeout + self.trust.generation().request_interval();
+        let announcement_time = self.rollout_timeout + self.trust.link_profile().request_interval();
         ServedVersions {
             validities,
             is_newest_announced: newest_time.is_some_and(|time| now - time > announcement_time),
@@ -226,7 +226,7 @@ impl VersionSet {
 
     /// Returns the oldest valid version that a slot has named within a lease timeout.
     pub fn describe_use(&self, now: Time) -> VersionUse {
-        let timeout = self.trust.generation().get_lease_timeout();
+        let timeout = self.trust.link_profile().get_lease_timeout();
         let oldest = self.known.values().find(|version| now < version.get_expiry() && now - version.use_time < timeout);
         VersionUse { oldest_number: oldest.map(|version| version.id.number) }
     }
@@ -273,7 +273,7 @@ impl VersionSet {
         if let Some(version) = incomplete.max_by_key(|version| (version.grant_time, version.id)) {
             return Some((ObjectName::CertifiedManifest(version.id.number), CertifiedManifest::MAX_SIZE));
         }
-        let max_size = self.trust.generation().get_max_lane_delta_size();
+        let max_size = self.trust.link_profile().get_max_lane_delta_size();
         iter_vouched().filter(|version| version.filter_update.is_none()).find_map(|version| {
             let size = version.manifest.as_ref()?.filter?.delta_size;
             (size <= max_size).then_some((ObjectName::FilterDelta(version.id.number), size as usize))
@@ -291,7 +291,7 @@ impl VersionSet {
                     self.known.get_mut(&saved.id()).filter(|version| version.id.number == number).ok_or(WrongObject)?;
                 version.manifest = Some(saved.manifest().clone());
                 version.signed_manifest = Some(Object::new(Arc::new(encode(&certified.manifest))));
-                let max_size = self.trust.generation().get_max_lane_delta_size();
+                let max_size = self.trust.link_profile().get_max_lane_delta_size();
                 if saved.manifest().filter.is_some_and(|filter| filter.delta_size > max_size) {
                     version.filter_update = version.signed_manifest.clone();
                 }

@@ -75,7 +75,8 @@ impl Publisher {
             list_exempt_hashes: self.list_exempt_hashes,
         };
         let preparation = Arc::<Mutex<Option<Preparation>>>::default();
-        let (staged_delta_file, max_lane_delta_size) = (Arc::default(), generation.get_max_lane_delta_size());
+        let (staged_delta_file, max_lane_delta_size) =
+            (Arc::default(), self.replica.trust().link_profile().get_max_lane_delta_size());
         self.active = Some(ActivePublication {
             id,
             parent_number: saved,

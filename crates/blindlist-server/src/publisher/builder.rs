@@ -3,7 +3,9 @@
 use std::sync::Arc;
 
 use blindlist_protocol::messages::replication::Ballot;
-use blindlist_protocol::{ByteArray, Delegated, Digest, FilterDigests, Manifest, NodeSecret, Trust, VersionId};
+use blindlist_protocol::{
+    ByteArray, Delegated, Digest, FilterDigests, Manifest, ManifestExtension, NodeSecret, Trust, VersionId,
+};
 use blindlist_runtime::Random;
 use blindlist_table::{Delta, Metadata, PopularSites, Seed, Table, TableError, get_max_metadata_size};
 
@@ -65,7 +67,7 @@ pub fn create_seed_file(
     let (_, proposed) = builder.stage_publication(&mut None, request)?;
     let ProposedVersion { signed, bytes } = proposed.expect("only a dry run yields no version");
     let version = Some(signed.get_unverified().compute_id());
-    let ballot = Ballot { generation: builder.trust.generation_digest(), epoch: SEED_EPOCH, version };
+    let ballot = Ballot { deployment: builder.trust.deployment_id(), epoch: SEED_EPOCH, version };
     Ok(encode_seed_file(&SeedProof::Proposed(Box::new(Delegated::sign(ballot, &builder.secret))), &bytes))
 }
 
@@ -213,7 +215,7 @@ impl VersionBuilder {
         filter: Option<FilterDigests>,
     ) -> Delegated<Manifest> {
         let manifest = Manifest {
-            generation: self.trust.generation_digest(),
+            deployment: self.trust.deployment_id(),
             number: self.number,
             epoch: self.epoch,
             parent,
@@ -223,6 +225,7 @@ impl VersionBuilder {
             record_count: table.record_count(),
             delta,
             filter,
+            extension: Some(ManifestExtension::new(table.geometry())),
         };
         Delegated::sign(manifest, &self.secret)
     }

@@ -49,8 +49,8 @@ impl FilterWriter {
     pub fn write_versions(&mut self, versions: &[FilterVersion], filter: &Prefilter) -> io::Result<()> {
         let Some((newest, _)) = versions.last() else { return Ok(()) };
         let version = get_id(newest);
-        let generation = self.trust.generation_digest();
-        let empty = FilterPointer { generation, version, snapshots: Vec::new(), ranges: Vec::new() };
+        let deployment = self.trust.deployment_id();
+        let empty = FilterPointer { deployment, version, snapshots: Vec::new(), ranges: Vec::new() };
         let previous = self.read_pointer()?;
         let mut pointer = previous.clone().unwrap_or_else(|| empty.clone());
         self.filters.insert(version, filter.clone());
@@ -123,10 +123,10 @@ impl FilterWriter {
         let read_generation = |entry: &SnapshotEntry| {
             let chunks: SnapshotChunks =
                 decode(&self.read_verified_file(&entry.get_chunks_name(), entry.chunks)?).ok()?;
-            Some(chunks.version.manifest.get_unverified().generation)
+            Some(chunks.version.manifest.get_unverified().deployment)
         };
-        pointer.generation != self.trust.generation_digest()
-            && pointer.snapshots.last().and_then(read_generation) == Some(pointer.generation)
+        pointer.deployment != self.trust.deployment_id()
+            && pointer.snapshots.last().and_then(read_generation) == Some(pointer.deployment)
     }
 
     /// Returns `None` if there is no valid pointer, and an error for that of another generation.

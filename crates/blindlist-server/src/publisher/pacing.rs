@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use blindlist_protocol::messages::replication::CreationAges;
-use blindlist_protocol::{Generation, MAX_LIVE_VERSIONS, VersionId};
+use blindlist_protocol::{LinkProfile, MAX_LIVE_VERSIONS, VersionId};
 use blindlist_runtime::Time;
 
 use crate::replica::Replica;
@@ -36,9 +36,9 @@ pub(super) struct VersionPacer {
 }
 
 impl VersionPacer {
-    pub fn new(generation: &Generation) -> Self {
+    pub fn new(link_profile: &LinkProfile) -> Self {
         Self {
-            follow_time: generation.get_follow_time(),
+            follow_time: link_profile.get_follow_time(),
             save_times: BTreeMap::new(),
             creation_times: VecDeque::new(),
             replacement_number: None,
@@ -109,7 +109,8 @@ mod tests {
 
     /// Returns the second at which each version is saved, if each is submitted `gaps` seconds after the previous one.
     fn list_save_seconds(gaps: &[u64]) -> Vec<u64> {
-        let mut pacer = VersionPacer::new(&DeploymentSpec::new(Profile::Fleet, 16_000_000).unwrap().generation);
+        let mut pacer =
+            VersionPacer::new(&DeploymentSpec::new(Profile::Fleet, 16_000_000).unwrap().create_link_profile());
         let (get_time, mut second) = (|second| Time(0) + Duration::from_secs(second), 0);
         let save_version = |(saved, gap): (u64, &u64)| {
             second = (second + gap..).find(|&second| pacer.allows_successor(saved, get_time(second))).unwrap();

@@ -21,7 +21,7 @@ pub(super) enum EpochChange {
 
 pub(super) struct Proposer {
     secret: NodeSecret,
-    generation: Digest,
+    deployment: Digest,
     /// `promise` is this process's epoch once `fence` exists.
     state: State,
     fence: Option<Delegated<Ballot>>,
@@ -32,9 +32,9 @@ pub(super) struct Proposer {
 }
 
 impl Proposer {
-    pub fn new(secret: NodeSecret, generation: Digest, saved: u64, staged: Option<Proposal>) -> Self {
+    pub fn new(secret: NodeSecret, deployment: Digest, saved: u64, staged: Option<Proposal>) -> Self {
         let state = State { saved, staged, ..State::default() };
-        Self { secret, generation, state, fence: None, proposal: None, is_leader: false, earlier_epoch: 0 }
+        Self { secret, deployment, state, fence: None, proposal: None, is_leader: false, earlier_epoch: 0 }
     }
 
     /// Adopts `secret`, and signs the current ballots with it. The epoch continues.
@@ -141,6 +141,6 @@ impl Proposer {
     }
 
     fn sign_ballot(&self, epoch: u64, version: Option<VersionId>) -> Delegated<Ballot> {
-        Delegated::sign(Ballot { generation: self.generation, epoch, version }, &self.secret)
+        Delegated::sign(Ballot { deployment: self.deployment, epoch, version }, &self.secret)
     }
 }

@@ -4,7 +4,7 @@
 
 use std::time::Duration;
 
-use blindlist_protocol::Generation;
+use blindlist_protocol::Trust;
 use blindlist_runtime::Time;
 
 /// The replication ticks in which restarted stores may start to vouch on their peers' word, without a renewal.
@@ -29,11 +29,11 @@ pub(super) struct RenewalTimer {
 }
 
 impl RenewalTimer {
-    pub fn new(replication_interval: Duration, generation: &Generation) -> Self {
+    pub fn new(replication_interval: Duration, trust: &Trust) -> Self {
         Self {
             debounce_interval: replication_interval * DEBOUNCE_TICKS,
-            min_interval: Duration::from_millis(generation.min_version_interval_ms.into()).max(MIN_INTERVAL),
-            mean_interval: generation.request_interval() * MEAN_INTERVAL_TICKS,
+            min_interval: Duration::from_millis(trust.generation().min_version_interval_ms.into()).max(MIN_INTERVAL),
+            mean_interval: trust.link_profile().request_interval() * MEAN_INTERVAL_TICKS,
             unvouched: None,
             earliest_time: Time(0),
             refill_time: Time(0),

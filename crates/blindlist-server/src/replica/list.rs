@@ -84,7 +84,7 @@ pub(crate) fn build_prefilter(
     popular_sites: &PopularSites,
 ) -> Result<Option<PrefilterState>, HistoryError> {
     let build = |format| PrefilterState::from_table(format, table, popular_sites);
-    Ok(trust.generation().get_prefilter_format().map(build).transpose()?)
+    Ok(trust.link_profile().get_prefilter_format().map(build).transpose()?)
 }
 
 /// Returns the digests of `prefilter`. Without `filter_delta`, the size keeps clients from requesting one.

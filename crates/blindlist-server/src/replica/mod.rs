@@ -254,8 +254,10 @@ impl Replica {
 
     /// Returns how long clients may use the table that the saved version `number` has replaced.
     pub fn get_table_follow_time(&self, number: u64) -> Duration {
-        let (generation, entry) = (self.trust().generation(), self.history().get_entry(number));
-        entry.map_or(generation.get_follow_time(), |entry| generation.get_table_follow_time(&entry.certified.manifest))
+        let (link_profile, entry) = (self.trust().link_profile(), self.history().get_entry(number));
+        entry.map_or(link_profile.get_follow_time(), |entry| {
+            link_profile.get_table_follow_time(&entry.certified.manifest)
+        })
     }
 
     pub fn get_saved_manifest(&self) -> Option<&Manifest> {

@@ -68,7 +68,7 @@ fn decode_seed_file<'a>(trust: &Trust, bytes: &'a [u8], unix_seconds: u64) -> Re
     let version = manifest.compute_id();
     let certificate_file = match &proof {
         SeedProof::Proposed(ballot) => {
-            let expected = Ballot { generation: trust.generation_digest(), epoch: SEED_EPOCH, version: Some(version) };
+            let expected = Ballot { deployment: trust.deployment_id(), epoch: SEED_EPOCH, version: Some(version) };
             let actual = ballot.verify(trust, Role::Publisher, unix_seconds)?;
             check_field(version.number, "ballot", *actual == expected && manifest.parent.number == 0)?;
             None

@@ -94,7 +94,7 @@ impl StagingTracker {
             let transfer_time = slices.estimate_transfer_time(&cells.settings, replica.summary());
             let deadline = now.time + MIN_STAGING_TIMEOUT + transfer_time * STAGING_TIMEOUT_FACTOR;
             self.rollout_deadline = self.rollout_deadline.max(deadline);
-            let is_large = transfer_time > replica.trust().generation().freshness() / LARGE_UPDATE_DIVISOR;
+            let is_large = transfer_time > replica.trust().link_profile().freshness() / LARGE_UPDATE_DIVISOR;
             let replaces_table = replica.summary().staged_row_count.is_none();
             Wait {
                 version: staged,
@@ -138,9 +138,9 @@ impl StagingTracker {
         let Some(Replacement { parent, version }) = self.replacement.filter(|last| is_saved(last.version)) else {
             return;
         };
-        let generation = replica.trust().generation();
+        let link_profile = replica.trust().link_profile();
         self.old_table_deadline =
-            now.time + cells.settings.get_rollout_timeout(generation) + replica.get_table_follow_time(version.number);
+            now.time + cells.settings.get_rollout_timeout(link_profile) + replica.get_table_follow_time(version.number);
         let mut successors = history.iter_entries(version.number..=saved_number).map(|entry| entry.id);
         if now.time >= self.rollout_deadline
             || successors.any(|successor| cells.can_serve_successor(parent, successor, now))

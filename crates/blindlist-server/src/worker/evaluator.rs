@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use blindlist_protocol::messages::batch::{BatchLayout, KeyHeader};
-use blindlist_protocol::{ConfigError, Generation, OperatorSettings, SlotFormat};
+use blindlist_protocol::{ConfigError, LinkProfile, OperatorSettings, SlotFormat};
 use blindlist_runtime::{Executor, Time};
 use blindlist_scan::SliceSpec;
 use serde::{Deserialize, Serialize};
@@ -35,6 +35,7 @@ pub struct EvaluatorCounters {
 pub(super) struct Evaluator {
     job: Arc<ScanJob>,
     format: SlotFormat,
+    geometry: blindlist_table::Geometry,
     subtables: Range<usize>,
     layout: BatchLayout,
     /// The queries that have not been handed to the job.
@@ -57,16 +58,17 @@ pub(super) struct Evaluator {
 
 impl Evaluator {
     pub fn new(
-        generation: &Generation,
+        link_profile: &LinkProfile,
         settings: &OperatorSettings,
         layout: BatchLayout,
         specs: Vec<SliceSpec>,
         options: WorkerOptions,
         executor: Arc<dyn Executor>,
     ) -> Result<Self, ConfigError> {
-        let format = generation.get_slot_format()?;
+        let format = link_profile.get_slot_format();
         Ok(Self {
             format,
+            geometry: specs[0].coding().geometry(),
             subtables: specs[0].subtable()..specs[specs.len() - 1].subtable() + 1,
             layout,
             arrivals: Vec::new(),
@@ -77,13 +79,13 @@ impl Evaluator {
                 options.backend.get_block_key_count(&specs[0].coding()),
             ),
             job: ScanJob::new(Rotation::new(ScanContext { scanner: options.scanner, format, specs }), executor),
-            answers: vec![VecDeque::new(); settings.get_frontend_count(generation)],
-            member_count: generation.frontends_per_client.into(),
+            answers: vec![VecDeque::new(); settings.get_frontend_count(link_profile)],
+            member_count: link_profile.frontends_per_client.into(),
             seen_tags: Default::default(),
             next_tag_rotation: Time::default(),
             max_backlog: layout.slot_count
                 * (settings.reply_timeout_ms / settings.batch_interval_ms / 2).max(2) as usize,
-            member_delay: settings.batch_interval() + generation.get_member_stagger(),
+            member_delay: settings.batch_interval() + link_profile.get_member_stagger(),
             reply_timeout: settings.reply_timeout(),
             counters: EvaluatorCounters::default(),
         })
@@ -116,7 +118,7 @@ impl Evaluator {
         let key_size = self.format.get_subtable_key_size();
         let mut subtable_keys = vec![0; self.subtables.len() * key_size];
         for (subtable, key) in self.subtables.clone().zip(subtable_keys.chunks_mut(key_size)) {
-            self.format.write_subtable_key(&version.prg, keys, subtable, key);
+            self.format.write_subtable_key(&version.prg, self.geometry, keys, subtable, key);
         }
         let uses_spare_capacity = header.priority == KeyHeader::SPARE_PRIORITY;
         let destination = Destination { group_index, address, deadline, uses_spare_capacity };

@@ -105,12 +105,12 @@ impl Worker {
         owner_file::check_owner(&*resources.disk, &config.trust)?;
         let keys = NodeKeys::open(config, Role::Worker, &secret, &resources, now)?;
         let trust = keys.trust().clone();
-        let generation = trust.generation();
+        let link_profile = trust.link_profile();
         let settings = &config.get_topology()?.settings;
         let (_, worker_index) = config.get_cell()?;
         let coding = create_coding(trust.geometry(), settings)?;
         let control_shape = ControlShapes::new(settings)?.worker_to_store;
-        let layout = BatchLayout::new(generation, settings, coding.slice_answer_size())?;
+        let layout = BatchLayout::new(link_profile, settings, coding.slice_answer_size())?;
         let specs = list_slice_specs(coding, settings.get_assignment(), worker_index);
         let has_whole_rows = settings.get_assignment().is_pool();
         let format = TableFormat { backend: options.backend, specs: specs.clone(), has_whole_rows };
@@ -127,7 +127,7 @@ impl Worker {
                 now,
             )?,
             slices: SliceSet::new(files, resources.disk_executor, &trust, settings, worker_index, now.time),
-            evaluator: Evaluator::new(generation, settings, layout, specs, options, resources.compute_executor)?,
+            evaluator: Evaluator::new(link_profile, settings, layout, specs, options, resources.compute_executor)?,
             layout,
             malformed_frame_count: 0,
         })

@@ -88,7 +88,7 @@ impl SliceSet {
             executor,
             lane_bytes: settings.worker_lane_bytes,
             timeout: TIMEOUT_TICKS * settings.control_interval(),
-            rollout_timeout: settings.get_rollout_timeout(trust.generation()),
+            rollout_timeout: settings.get_rollout_timeout(trust.link_profile()),
             up_to_date_time: None,
             partial: None,
             assignments: Assignments::default(),

@@ -85,7 +85,7 @@ pub(super) fn read_table_generation(disk: &dyn Disk) -> Option<Digest> {
     let contents = disk.read_file(&name).ok()?;
     let ((version, _), body) = decode_prefix::<FileHeader>(contents.strip_prefix(MAGIC)?).ok()?;
     let manifest = SliceObject::decode(body)?.manifest;
-    (manifest.compute_id() == version).then_some(manifest.generation)
+    (manifest.compute_id() == version).then_some(manifest.deployment)
 }
 
 impl TableFiles {

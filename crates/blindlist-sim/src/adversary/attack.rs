@@ -213,7 +213,8 @@ impl Attacker {
 fn forge_manifest(number: u64, secret: &NodeSecret) -> Delegated<Manifest> {
     let zero = ByteArray::default();
     let manifest = Manifest {
-        generation: zero,
+        deployment: zero,
+        extension: None,
         number,
         epoch: 1,
         parent: VersionId::default(),

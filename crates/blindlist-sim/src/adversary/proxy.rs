@@ -186,7 +186,7 @@ impl Node for ProxiedFrontend {
         self.listener.send_handshake_replies(now, output);
         self.upstreams.retain(|_, upstream| {
             let is_active =
-                self.listener.get_silence(upstream.session, now) < 3 * self.trust.generation().get_lease_timeout();
+                self.listener.get_silence(upstream.session, now) < 3 * self.trust.link_profile().get_lease_timeout();
             if !is_active {
                 self.listener.close_session(upstream.session);
             }

@@ -92,8 +92,9 @@ impl MisbehavingSessions {
         session_count: u32,
         random: Box<dyn Random>,
     ) -> Self {
-        let generation = trust.generation();
-        let ClientLayout { request_shape, slot, .. } = ClientLayout::new(generation).expect("the generation is valid");
+        let link_profile = trust.link_profile();
+        let ClientLayout { request_shape, slot, .. } =
+            ClientLayout::new(link_profile).expect("the link_profile is valid");
         let create_session = |route| {
             let create_link = |(index, &address)| {
                 let frontend = NodeId::new(operator, Role::Frontend, index).into();
@@ -107,12 +108,12 @@ impl MisbehavingSessions {
             is_releasing: false,
             sessions: (0..=session_count).map(create_session).collect(),
             keys: vec![0; slot.get_keys_size()],
-            slot_count: generation.slots_per_request,
+            slot_count: link_profile.slots_per_request,
             version_number: 0,
             round_index: 0,
             round_time: Time(0),
             silent_round_count: 0,
-            client_interval: generation.request_interval(),
+            client_interval: link_profile.request_interval(),
             client_tick: (0, 0),
             random,
         }

@@ -38,7 +38,7 @@ impl FaultyWorker {
         let (operator, topology, (cell, _)) = (config.get_operator()?, config.get_topology()?, config.get_cell()?);
         let settings = &topology.settings;
         let layout = BatchLayout::new(
-            trust.generation(),
+            trust.link_profile(),
             settings,
             create_coding(trust.geometry(), settings)?.slice_answer_size(),
         )?;

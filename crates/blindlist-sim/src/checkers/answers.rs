@@ -57,7 +57,7 @@ pub(crate) fn check_listed_validity(cluster: &Cluster, ledger: &Ledger, operator
     for host in cluster.list_nodes(operator, Role::Frontend) {
         for version in cluster.get_frontend_status(host).into_iter().flat_map(|status| status.versions) {
             let expiry = cluster.get_time() + Duration::from_millis(version.validity_ms.into());
-            check_freshness(ledger, version.number, expiry, cluster.generation().freshness())
+            check_freshness(ledger, version.number, expiry, cluster.link_profile().freshness())
                 .map_err(|error| format!("{} lists a validity that allows {error}", cluster.get_name(host)))?;
         }
     }

@@ -44,7 +44,7 @@ pub(crate) fn list_unrecovered_hosts(cluster: &Cluster, number: u64) -> Vec<Host
             .get_frontend_status(host)
             .is_some_and(|status| status.versions.iter().any(|version| version.number >= number)),
         None => cluster.get_client_status(host).is_some_and(|status| {
-            let needs_filter = cluster.generation().prefilter_bits.is_some() && cluster.serves_filter_files;
+            let needs_filter = cluster.link_profile().prefilter_bits.is_some() && cluster.serves_filter_files;
             let has_filter = !needs_filter || status.filter_version >= Some(number);
             status.version >= Some(number) && has_filter
         }),

@@ -10,7 +10,7 @@ use crate::workload::{CALLER_COUNT, Workload};
 const EXPIRY_SLACK: Duration = Duration::from_millis(1100);
 
 pub(crate) fn check_queues(cluster: &Cluster, workload: &Workload) -> Result<(), String> {
-    let generation = cluster.generation();
+    let link_profile = cluster.link_profile();
     let mut oldest_checks: BTreeMap<_, _> = cluster.list_clients().into_iter().map(|host| (host, None)).collect();
     for check in workload.iter_pending() {
         oldest_checks.entry(check.client).or_default().get_or_insert(check);
@@ -22,8 +22,8 @@ pub(crate) fn check_queues(cluster: &Cluster, workload: &Workload) -> Result<(),
             continue;
         };
         // Lookups in flight return to the queue when they fail, and each caller may fill a whole share.
-        let request_count = (2 * generation.deadline_ms / generation.request_interval_ms + 1) as usize;
-        let bound = CALLER_COUNT * status.queue_capacity + request_count * usize::from(generation.slots_per_request);
+        let request_count = (2 * link_profile.deadline_ms / link_profile.request_interval_ms + 1) as usize;
+        let bound = CALLER_COUNT * status.queue_capacity + request_count * usize::from(link_profile.slots_per_request);
         if status.queued_lookups > bound {
             return Err(format!(
                 "{} queues {} lookups; the bound is {bound}",
@@ -33,7 +33,7 @@ pub(crate) fn check_queues(cluster: &Cluster, workload: &Workload) -> Result<(),
         }
         let Some(check) = oldest_check else { continue };
         let deadline = (check.submit_time + client.checker.get_check_timeout()).max(running_since);
-        if cluster.get_time() > deadline + generation.request_interval() + EXPIRY_SLACK {
+        if cluster.get_time() > deadline + link_profile.request_interval() + EXPIRY_SLACK {
             let age = cluster.get_time() - check.submit_time;
             return Err(format!("{} has no result for {} after {age:?}", cluster.get_name(host), check.url));
         }

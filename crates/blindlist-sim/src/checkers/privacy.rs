@@ -4,11 +4,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::net::IpAddr;
 
-use blindlist_dpf::{KeyView, Prg, evaluate_key, get_key_size};
+use blindlist_dpf::{BLOCK_SIZE, Prg, evaluate_key, get_key_size};
 use blindlist_protocol::messages::client::SlotHeader;
-use blindlist_protocol::{Operator, SavedVersion, SlotFormat, SlotKind};
+use blindlist_protocol::{Operator, SavedVersion, SlotFormat, SlotKind, Trust};
 use blindlist_runtime::Time;
-use blindlist_table::{LEAF_ROWS, get_candidate_rows};
+use blindlist_table::get_candidate_rows;
 use zerocopy::FromBytes;
 
 use crate::adversary::ObservedFrame;
@@ -74,20 +74,15 @@ type SlotName = (IpAddr, Vec<u8>);
 
 pub(crate) struct PrivacyChecker {
     format: SlotFormat,
-    /// The points that one key chooses from. A located key has both sub-tables, each padded to a power of two of leaves.
-    domain_size: u32,
+    trust: Trust,
     pub trace: Trace,
     /// The keys of each slot, for each operator. A restarted client reuses slot names, so each name has a list.
     slots: BTreeMap<SlotName, [Vec<Vec<u8>>; 2]>,
 }
 
 impl PrivacyChecker {
-    pub fn new(format: SlotFormat) -> Self {
-        let domain_size = match format.kind {
-            SlotKind::Paired => format.geometry.row_count(),
-            SlotKind::Located => 2 * LEAF_ROWS as u32 * format.geometry.leaf_count().next_power_of_two(),
-        };
-        Self { format, domain_size, trace: Trace::default(), slots: BTreeMap::new() }
+    pub fn new(trust: Trust) -> Self {
+        Self { format: trust.link_profile().get_slot_format(), trust, trace: Trace::default(), slots: BTreeMap::new() }
     }
 
     pub fn record_send(&mut self, send: &SendRecord) {
@@ -119,7 +114,8 @@ impl PrivacyChecker {
         workload_hashes: &BTreeSet<[u8; 32]>,
     ) -> Result<[u64; 2], String> {
         self.check_seeds()?;
-        let mut agreements: [Agreement; 2] = Default::default();
+        // The sizes of keys and evaluations depend on the domain.
+        let mut agreements_by_domain: BTreeMap<u32, [Agreement; 2]> = BTreeMap::new();
         let mut versions = BTreeMap::new();
         let (mut slot_counts, mut dummy_subtables) = ([0; 2], Agreement::default());
         for ((_, header), [first, second]) in &self.slots {
@@ -132,18 +128,22 @@ impl PrivacyChecker {
                     workload_hashes.iter().flat_map(get_rows).collect::<BTreeSet<_>>(),
                 )
             });
-            let Some(rows) = self.add_slot(&mut agreements, prg, [first, second], real_rows) else { continue };
+            let domain_size = self.get_domain_size(version);
+            let agreements = agreements_by_domain.entry(domain_size).or_default();
+            let Some(rows) = self.add_slot(agreements, domain_size, prg, [first, second], real_rows) else { continue };
             let is_real = real_rows.contains(&rows);
             slot_counts[usize::from(!is_real)] += 1;
             if self.format.kind == SlotKind::Located && !is_real {
                 // All eight bits of the sample are the sub-table.
-                dummy_subtables.add_sample(&[u8::MAX * u8::from(rows[0] >= self.domain_size / 2)], &[true]);
+                dummy_subtables.add_sample(&[u8::MAX * u8::from(rows[0] >= domain_size / 2)], &[true]);
             }
         }
         if let Some((.., deviation)) = dummy_subtables.find_correlation() {
             return Err(format!("dummies prefer one sub-table by {deviation:.1} standard deviations"));
         }
-        for (operator, agreement) in Operator::BOTH.iter().zip(&agreements) {
+        for (operator, agreement) in
+            agreements_by_domain.values().flat_map(|agreements| Operator::BOTH.iter().zip(agreements))
+        {
             if let Some((label, bit, deviation)) = agreement.find_correlation() {
                 return Err(format!(
                     "bit {bit} of operator {operator}'s keys and evaluations follows label {label} (0: constant, 1: real \
@@ -157,21 +157,32 @@ impl PrivacyChecker {
 
     /// Returns the points of the keys of each slot that a lookup of `hash` may take.
     fn list_real_points(&self, version: &SavedVersion, hash: &[u8; 32]) -> Vec<Vec<u32>> {
-        let [first, second] = get_candidate_rows(self.format.geometry, &version.manifest().seed.0, hash);
+        let [first, second] =
+            get_candidate_rows(self.trust.get_layout(version.manifest()).geometry, &version.manifest().seed.0, hash);
         match self.format.kind {
             SlotKind::Paired => vec![vec![first, second]],
-            SlotKind::Located => vec![vec![first], vec![self.domain_size / 2 + second]],
+            SlotKind::Located => vec![vec![first], vec![self.get_domain_size(version) / 2 + second]],
         }
     }
 
+    /// Returns the points that one key chooses from. A located key has both sub-tables, each padded to a power of two of leaves.
+    fn get_domain_size(&self, version: &SavedVersion) -> u32 {
+        let geometry = self.trust.get_layout(version.manifest()).geometry;
+        match self.format.kind {
+            SlotKind::Paired => geometry.row_count(),
+            SlotKind::Located => 2 << geometry.depth(),
+        }
+    }
+
+    /// Returns each key with its padding.
     fn iter_keys<'a>(&self, slot_keys: &'a [u8]) -> impl Iterator<Item = &'a [u8]> + use<'a> {
-        slot_keys.chunks(get_key_size(self.domain_size))
+        slot_keys.chunks(self.format.get_key_range(0..1).len())
     }
 
     fn check_seeds(&self) -> Result<(), String> {
         let mut seeds = BTreeSet::new();
         for key in self.slots.values().flatten().flatten().flat_map(|keys| self.iter_keys(keys)) {
-            if !seeds.insert(KeyView::new(self.domain_size, key).root) {
+            if !seeds.insert(&key[..BLOCK_SIZE]) {
                 return Err(format!("a root seed repeats after {} distinct ones", seeds.len()));
             }
         }
@@ -182,16 +193,17 @@ impl PrivacyChecker {
     fn add_slot(
         &self,
         agreements: &mut [Agreement; 2],
+        row_count: u32,
         prg: &Prg,
         slot_keys: [&[u8]; 2],
         real_rows: &BTreeSet<Vec<u32>>,
     ) -> Option<Vec<u32>> {
-        let row_count = self.domain_size;
         let mut rows = vec![0; self.iter_keys(slot_keys[0]).count()];
         let mut views = Vec::new();
         for (row, (first, second)) in
             rows.iter_mut().zip(self.iter_keys(slot_keys[0]).zip(self.iter_keys(slot_keys[1])))
         {
+            let [first, second] = [first, second].map(|key| &key[..get_key_size(row_count)]);
             let evaluations = [first, second].map(|key| evaluate_key(prg, row_count, key));
             let differences = evaluations[0].iter().zip(&evaluations[1]).map(|(left, right)| left ^ right);
             let differences: Vec<_> = differences.enumerate().filter(|&(_, byte)| byte != 0).take(2).collect();

@@ -64,7 +64,7 @@ impl Simulation {
             publications: Publications::new(cluster.parameters(), random.fork()),
             ledger: Ledger::default(),
             traffic: TrafficChecker::new(&cluster),
-            privacy: PrivacyChecker::new(cluster.generation().get_slot_format().expect("the generation is valid")),
+            privacy: PrivacyChecker::new(cluster.trust().clone()),
             random: random.fork(),
             version_order: checkers::VersionOrderChecker::default(),
             step_count: 0,
@@ -113,7 +113,7 @@ impl Simulation {
 
     /// Runs until the slots in flight have their outcome. Every later slot must be verified within the deadline.
     pub(crate) fn require_slots_on_time(&mut self) -> Result<(), Violation> {
-        self.run_for(2 * self.cluster.generation().deadline())?;
+        self.run_for(2 * self.cluster.link_profile().deadline())?;
         self.failed_slot_limit = Some(checkers::count_failed_slots(&self.cluster));
         Ok(())
     }
@@ -218,7 +218,7 @@ impl Simulation {
 
     /// With a 30 s tick, a client takes several minutes to notice a silence, back off and fetch a version.
     fn get_recovery_timeout(&self) -> Duration {
-        RECOVERY_TIMEOUT.max(8 * self.cluster.generation().request_interval())
+        RECOVERY_TIMEOUT.max(8 * self.cluster.link_profile().request_interval())
     }
 
     /// Publishes an update, and runs until the publisher reports it saved and every host serves it.
@@ -258,7 +258,7 @@ impl Simulation {
         self.strict_since.get_or_insert(self.cluster.get_time());
         self.workload.submit_final_checks(&self.cluster);
         let (number, submit_time) = (self.get_saved_version(), self.cluster.get_time());
-        let duration = check_timeout + 2 * self.cluster.generation().request_interval();
+        let duration = check_timeout + 2 * self.cluster.link_profile().request_interval();
         self.run_for(duration.min(MAX_FINAL_PERIOD))?;
         self.wait_until("result of every check", duration, |simulation| {
             simulation.workload.iter_pending().next().is_none_or(|oldest| oldest.submit_time > submit_time)

@@ -130,7 +130,7 @@ impl Simulation {
 
     /// Checks an answer from `version` at `time` against the bound and both operators' listings.
     fn check_freshness(&mut self, version: u64, time: Time) -> Result<(), Violation> {
-        let bound = self.cluster.generation().freshness();
+        let bound = self.cluster.link_profile().freshness();
         let result = if self.other_manifests_since.is_some_and(|start| self.ledger.get_save_time(version) > Some(start))
         {
             Err(format!("an answer from version {version}, whose manifest one operator has never listed"))
@@ -154,7 +154,7 @@ impl Simulation {
     }
 
     fn check_result(&mut self, check: &PendingCheck, result: &CheckResult, time: Time) -> Result<(), Violation> {
-        let prefix_bits = self.cluster.generation().prefilter_bits;
+        let prefix_bits = self.cluster.link_profile().prefilter_bits;
         self.require_promise(
             Promise::ExactAnswers,
             checkers::check_provisional_results(&self.ledger, prefix_bits, check, result),

@@ -15,8 +15,8 @@ const GROUP_COUNT: usize = 3;
 
 /// Returns a directory of operator A with only the group `group_index`.
 fn create_directory(cluster: &Cluster, serial: u32, group_index: u32) -> Signed<Directory> {
-    let generation = cluster.deployment.directories[0].get_unverified().generation;
-    let mut directory = cluster.deployment.topologies[0].create_directory(generation, serial, u64::MAX);
+    let deployment_id = cluster.deployment.directories[0].get_unverified().deployment;
+    let mut directory = cluster.deployment.topologies[0].create_directory(deployment_id, serial, u64::MAX);
     directory.groups.retain(|group| group.index == group_index);
     let endpoints = [(directory.groups[0].frontends[0], vec!["wss://a.example:443".to_owned().try_into().unwrap()])];
     directory.sign_with_endpoints(endpoints.into(), &cluster.deployment.root_secrets[0])
@@ -162,8 +162,8 @@ fn known_issue_905_links_that_reach_neither_operator_are_alike_with_and_without_
 #[test]
 fn new_links_spread_over_the_groups_that_the_configured_directory_lacks() {
     let mut cluster = start_cluster([(1, 0); 2]);
-    let generation = cluster.deployment.directories[0].get_unverified().generation;
-    let directory = cluster.deployment.topologies[0].create_directory(generation, 2, u64::MAX);
+    let deployment_id = cluster.deployment.directories[0].get_unverified().deployment;
+    let directory = cluster.deployment.topologies[0].create_directory(deployment_id, 2, u64::MAX);
     let signed = Signed::sign(directory, &cluster.deployment.root_secrets[0]);
     Operator::BOTH.into_iter().for_each(|operator| reload_frontends(&mut cluster, operator, signed.clone()));
     let groups: BTreeSet<_> = (0..20).map(|_| *change_network(&mut cluster, &[]).last().unwrap()).collect();

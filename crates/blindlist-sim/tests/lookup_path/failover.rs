@@ -275,7 +275,7 @@ fn client_that_returns_from_a_full_group_gets_one_response_in_each_tick() {
         let responses = observe_responses(&mut cluster, members[0]);
         cluster.world.partition_one_way(members, &[cluster.clients[0].0]);
         // A client leaves its group only after the second timeout.
-        cluster.world.run_for(TICK + 2 * (TICK + 2 * spec.generation.deadline()));
+        cluster.world.run_for(TICK + 2 * (TICK + 2 * spec.create_link_profile().deadline()));
         cluster.world.heal_partitions();
         cluster.world.run_for(16 * TICK);
         let handshake_counts = [0, member_count]
@@ -325,7 +325,7 @@ fn client_that_wakes_before_its_lease_expires_gets_one_response_in_each_tick() {
 /// Returns the frontend of operator A that responds to the first client, in a group of one.
 fn find_frontend(cluster: &mut Cluster) -> HostId {
     let responses = observe_responses(cluster, cluster.get_host(Operator::A, Role::Frontend, 0));
-    cluster.world.run_for(cluster.deployment.trust.generation.get_unverified().request_interval());
+    cluster.world.run_for(cluster.deployment.trust.get_unverified_link_profile().request_interval());
     cluster.get_host(Operator::A, Role::Frontend, usize::from(responses.try_recv().is_err()))
 }
 

@@ -48,7 +48,7 @@ impl ManualClient {
     /// Returns a client with a session, but no lease, at both members. `index` distinguishes its address.
     pub fn connect(cluster: &mut Cluster, index: u8) -> Self {
         let trust = Arc::new(Trust::new(&cluster.deployment.trust).unwrap());
-        let ClientLayout { request_shape, slot, .. } = ClientLayout::new(trust.generation()).unwrap();
+        let ClientLayout { request_shape, slot, .. } = ClientLayout::new(trust.link_profile()).unwrap();
         let frontends = cluster.deployment.topologies[0].cells[0].frontends.clone();
         let host = cluster.world.add_host(&[([10, 4, 0, index], 1).into()], move |context| {
             let create_link = |index: usize, shape: Shape| {

@@ -45,8 +45,10 @@ pub struct History {
 impl History {
     pub fn publish(&mut self, deployment: &Deployment, changes: Vec<Change>) {
         let trust = Trust::new(&deployment.trust).unwrap();
-        let format =
-            trust.generation().get_prefilter_format().unwrap_or(PrefilterFormat { prefix_bits: 40, is_located: false });
+        let format = trust
+            .link_profile()
+            .get_prefilter_format()
+            .unwrap_or(PrefilterFormat { prefix_bits: 40, is_located: false });
         let parent = self.versions.last();
         let mut table = parent.map_or_else(|| Table::new(trust.geometry(), [0; 32]), |parent| parent.table.clone());
         let (delta, diff, mut filter, mut filter_delta) = apply_changes(format, &mut table, changes, &self.seed);
@@ -55,7 +57,8 @@ impl History {
                 apply_changes(format, filter_table, std::mem::take(&mut self.filter_changes), &self.seed);
         }
         let manifest = Manifest {
-            generation: trust.generation_digest(),
+            deployment: trust.deployment_id(),
+            extension: None,
             number: self.versions.len() as u64 + 1,
             epoch: self.epoch,
             parent: parent.map(|parent| parent.id).unwrap_or_default(),
@@ -64,7 +67,7 @@ impl History {
             roots: table.roots().map(ByteArray),
             record_count: table.record_count(),
             delta: Digest::compute(delta.as_bytes()),
-            filter: trust.generation().prefilter_bits.map(|_| FilterDigests {
+            filter: trust.link_profile().prefilter_bits.map(|_| FilterDigests {
                 popular_sites: Digest::default(),
                 filter: ByteArray(filter.filter().digest()),
                 delta: Digest::compute(&filter_delta),
@@ -176,7 +179,7 @@ impl ScriptedStore {
             schedule: Schedule::new(now.time, interval),
             coding: create_coding(trust.geometry(), &topology.settings).unwrap(),
             assignment: topology.settings.get_assignment(),
-            validity_ms: trust.generation().freshness_ms,
+            validity_ms: trust.link_profile().freshness_ms,
             worker_count,
             peers: peers.iter().map(|_| Peer::default()).collect(),
             links: PeerLinks::new(node.into(), identity, trust.get_prologue(), Arc::new(trust), random, 0, peers),

@@ -37,7 +37,7 @@ fn find_host(simulation: &Simulation, node: NodeId) -> HostId {
 
 /// Runs until those of `hosts` that are running use the statement `serial`, for at most the freshness bound.
 fn wait_for_statement(simulation: &mut Simulation, hosts: &[HostId], party: Party, serial: u16) -> TestResult {
-    simulation.wait_until("key statement", simulation.cluster().generation().freshness(), |simulation| {
+    simulation.wait_until("key statement", simulation.cluster().link_profile().freshness(), |simulation| {
         hosts.iter().all(|&host| simulation.get_key_serial(host, party).is_none_or(|actual| actual == serial))
     })
 }
@@ -175,7 +175,7 @@ fn versions_of_a_revoked_publisher_key_expire_and_stay_in_the_history() -> TestR
     let statement = simulation.deployment().key_statements.remove(&Party::Publisher).unwrap();
     simulation.run_for(2 * SECOND)?;
     let number = simulation.get_saved_version();
-    simulation.run_for(simulation.cluster().generation().freshness())?;
+    simulation.run_for(simulation.cluster().link_profile().freshness())?;
     let cluster = simulation.cluster();
     let (stores, publisher) = (cluster.list_role(Role::Store), find_host(&simulation, PUBLISHER));
     assert!(stores.iter().all(|&store| !cluster.get_store_status(store).unwrap().is_vouching));
@@ -221,7 +221,7 @@ fn clients_drop_a_revoked_publisher_key_for_which_both_operators_vouch() -> Test
         revoke_key(&mut simulation, &stolen);
         // A frontend passes statements to clients only.
         simulation.reload_servers(Party::Publisher, |node| node == NodeId::new(Operator::B, Role::Frontend, 1));
-        simulation.run_for(simulation.cluster().generation().freshness())?;
+        simulation.run_for(simulation.cluster().link_profile().freshness())?;
         let number = simulation.get_saved_version();
         let (answer_count, refusal_count) = count_results(&mut simulation, 2 * BEYOND_FRESHNESS)?;
         assert!(answer_count == 0 && refusal_count > 0 && simulation.get_saved_version() > number, "seed {seed}");
@@ -253,7 +253,7 @@ fn largest_statements_reach_fleet_clients_within_the_freshness_bound_despite_one
         for party in [Party::Publisher, Party::A, Party::B] {
             wait_for_statement(&mut simulation, &clients, party, serials[party as usize])?;
             let (elapsed, bound) =
-                (simulation.cluster().get_time() - start, simulation.cluster().generation().freshness());
+                (simulation.cluster().get_time() - start, simulation.cluster().link_profile().freshness());
             println!("{attack:?}: the statement of {party} took {elapsed:?}");
             // Versions of a revoked publisher key stay valid for half of the bound.
             assert!(
@@ -333,7 +333,7 @@ fn client_with_the_first_file_joins_after_three_years_and_three_rotations_of_eve
             Party::ALL.into_iter().for_each(|party| renew_party(&mut simulation, party));
             replace_roots(&mut simulation, if month % 12 == 0 { &Party::ALL } else { &[] }, 5 * SECOND)?;
         }
-        simulation.run_for(simulation.cluster().generation().freshness())?;
+        simulation.run_for(simulation.cluster().link_profile().freshness())?;
         simulation.end_all_faults();
         let start = simulation.cluster().get_time();
         simulation.run_for(SECOND)?;

@@ -53,10 +53,10 @@ fn forged_and_expired_ballots_fence_and_stage_nothing() {
     let (probe, store_secret) = cluster.replace_store_of_b(0);
     let create_secret = |not_after| generate_publisher_secret(&cluster, not_after);
     let version = Some(VersionId { number: 2, digest: Digest::default() });
-    let ballot = Ballot { generation: cluster.trust.generation_digest(), epoch: u64::MAX, version };
+    let ballot = Ballot { deployment: cluster.trust.deployment_id(), epoch: u64::MAX, version };
     let ballots = [
         Delegated::sign(ballot, &store_secret),
-        Delegated::sign(Ballot { generation: Digest::default(), ..ballot }, &create_secret(u64::MAX)),
+        Delegated::sign(Ballot { deployment: Digest::default(), ..ballot }, &create_secret(u64::MAX)),
         Delegated::sign(ballot, &create_secret(START_UNIX_SECONDS - 1)),
     ];
     let epoch = cluster.get_publisher_status(PUBLISHER).unwrap().epoch;
@@ -168,7 +168,7 @@ fn publisher_with_a_longer_delegation_exceeds_every_epoch_of_a_stolen_key() {
     let (probe, _) = cluster.replace_store_of_b(0);
     let secret = generate_publisher_secret(&cluster, not_after);
     for epoch in [get_last_epoch(not_after), u64::MAX] {
-        let ballot = Ballot { generation: cluster.trust.generation_digest(), epoch, version: None };
+        let ballot = Ballot { deployment: cluster.trust.deployment_id(), epoch, version: None };
         let promise = Some(Delegated::sign(ballot, &secret));
         cluster.with_probe(probe, |probe| probe.report = Some(ReplicaReport { promise, ..Default::default() }));
         cluster.run_for(SECOND);

@@ -133,7 +133,7 @@ impl PublisherClient {
         let cause = match LocalCluster::open(directory).and_then(wait) {
             Ok(()) => return,
             Err(blindlist_launcher::ClusterError::Timeout { .. }) => {
-                format!("clients adopt it within {} s (freshness_ms)", self.trust.generation().freshness_ms / 1000)
+                format!("clients adopt it within {} s (freshness_ms)", self.trust.link_profile().freshness_ms / 1000)
             }
             Err(error) => error.to_string(),
         };

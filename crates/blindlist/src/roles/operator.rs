@@ -83,14 +83,14 @@ pub fn run_frontend(arguments: NodeArguments) -> Result<()> {
     let (mut process, resources) = NodeProcess::open(arguments, Role::Frontend)?;
     process.service.add_low_priority_queue(Frontend::PUBLIC_SOCKET, blindlist_link::FLAG_SEALED);
     let frontend = Frontend::new(&process.loaded.config, process.loaded.secret.clone(), resources, read_clock())?;
-    let (generation, settings) = (process.trust.generation(), &process.loaded.config.get_topology()?.settings);
-    let requests_per_second = 1000_usize.div_ceil(generation.request_interval_ms as usize);
+    let (link_profile, settings) = (process.trust.link_profile(), &process.loaded.config.get_topology()?.settings);
+    let requests_per_second = 1000_usize.div_ceil(link_profile.request_interval_ms as usize);
     let limits = StreamLimits {
         // A few percent of networks block UDP.
         max_connections: 4096 + settings.leases_per_group as usize / 8,
         // A client joins at four requests per second, and TCP may deliver those of several seconds at once.
-        bytes_per_second: 8 * requests_per_second * ClientLayout::new(generation)?.request_shape.get_total_size(),
-        idle_timeout: generation.get_lease_timeout(),
+        bytes_per_second: 8 * requests_per_second * ClientLayout::new(link_profile)?.request_shape.get_total_size(),
+        idle_timeout: link_profile.get_lease_timeout(),
     };
     let socket = (Frontend::PUBLIC_SOCKET, process.loaded.get_bind_addresses()?[Frontend::PUBLIC_SOCKET]);
     let (certificate, (_, partition)) = (load_certificate(&process.loaded.file)?, process.service.get_driver_state());

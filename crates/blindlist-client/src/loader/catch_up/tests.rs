@@ -25,11 +25,12 @@ fn write_history(
 ) {
     let (trust, secret) =
         (Arc::new(Trust::new(&deployment.trust).unwrap()), &deployment.secrets[&NodeId::new_publisher(0)]);
-    let (format, zero) = (trust.generation().get_prefilter_format().unwrap(), Digest::default());
+    let (format, zero) = (trust.link_profile().get_prefilter_format().unwrap(), Digest::default());
     let state =
         PrefilterState::from_table(format, &Table::new(trust.geometry(), zero.0), &PopularSites::default()).unwrap();
     let first = Manifest {
-        generation: trust.generation_digest(),
+        deployment: trust.deployment_id(),
+        extension: None,
         number: 1,
         epoch: 0,
         parent: VersionId::default(),

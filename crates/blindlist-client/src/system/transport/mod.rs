@@ -70,8 +70,8 @@ impl TransportNode {
 }
 
 fn create_reachability(node: &ClientNode) -> Reachability {
-    let generation = node.shared.trust.generation();
-    Reachability::new(generation.deadline(), generation.request_interval())
+    let link_profile = node.shared.trust.link_profile();
+    Reachability::new(link_profile.deadline(), link_profile.request_interval())
 }
 
 impl Node for TransportNode {

@@ -77,7 +77,7 @@ impl Path {
     /// Collects finished attempts, closes a stream that has timed out, and starts an attempt that is due.
     pub fn update_endpoints(&mut self, context: &PathContext<'_>, reachability: &Reachability, is_partitioned: bool) {
         let &PathContext { now, node, driver, proxy } = context;
-        let generation = node.shared.trust.generation();
+        let link_profile = node.shared.trust.link_profile();
         self.update_udp_address(context);
         if let Some(mut stream) = Attempt::take_success(&mut self.stream_attempt)
             && reachability.is_blocked(self.operator)
@@ -88,13 +88,13 @@ impl Path {
             self.stream = Some(Box::new(OpenStream { stream, udp_probe, request: None, unanswered_since: None }));
         }
         // A new connection is faster than TCP's backoff, and delivers no old request.
-        let timeout = 2 * (generation.deadline() + RESPONSE_TIMEOUT);
+        let timeout = 2 * (link_profile.deadline() + RESPONSE_TIMEOUT);
         self.stream.take_if(|open| is_partitioned || open.unanswered_since.is_some_and(|since| now - since > timeout));
         if now < self.get_attempt_time(reachability) {
             return;
         }
         // Until a stream has worked, only an unanswered request starts an attempt. So UDP comes first after an outage.
-        let retry_time = now + RESPONSE_TIMEOUT.max(generation.request_interval() / 4);
+        let retry_time = now + RESPONSE_TIMEOUT.max(link_profile.request_interval() / 4);
         self.attempt_time = if reachability.has_used_stream(self.operator) { retry_time } else { Time::MAX };
         self.has_attempted_stream = true;
         if !is_partitioned {

@@ -12,12 +12,12 @@ const SECONDS: u64 = 70;
 
 /// Returns the record of `clients` sessions with one slot per second, all on time and from version 1.
 fn create_record(clients: u64) -> LoadRecord {
-    let generation = Generation {
+    let link_profile = LinkProfile {
         request_interval_ms: 1000,
         deadline_ms: 1000,
         slots_per_request: 1,
         freshness_ms: 20_000,
-        ..DeploymentSpec::new(Profile::Small, 1000).unwrap().generation
+        ..DeploymentSpec::new(Profile::Small, 1000).unwrap().create_link_profile()
     };
     let duration = Duration::from_secs(SECONDS);
     let create_sample = |second| {
@@ -32,8 +32,8 @@ fn create_record(clients: u64) -> LoadRecord {
     let mut counts = RunCounts::default();
     (counts.clients, counts.samples) = (clients as usize, (0..=SECONDS).map(create_sample).collect());
     (counts.duration, counts.sample_interval) = (duration, Duration::from_secs(1));
-    counts.min_due_count = counts.count_due_slots(&generation);
-    let parameters = RunParameters { generation, list: LIST, initial_step: 0, start_unix_ms: Some(1), duration };
+    counts.min_due_count = counts.count_due_slots(&link_profile);
+    let parameters = RunParameters { link_profile, list: LIST, initial_step: 0, start_unix_ms: Some(1), duration };
     LoadRecord { parameters, counts, answers: AnswerCounts::default(), publications: None }
 }
 
@@ -183,7 +183,7 @@ fn merged_series_sums_a_late_process_and_one_that_ended_early() {
     early.counts.duration = Duration::from_secs(40);
     for record in [&mut late, &mut early] {
         record.counts.samples[30].results.harmless_refused = 2;
-        record.counts.min_due_count = record.counts.count_due_slots(&record.parameters.generation);
+        record.counts.min_due_count = record.counts.count_due_slots(&record.parameters.link_profile);
     }
     assert_eq!((late.counts.min_due_count, early.counts.min_due_count), (440, 39));
     let file = tempfile::NamedTempFile::new().unwrap();

@@ -8,7 +8,7 @@ use std::num::NonZeroU64;
 use std::time::Duration;
 
 use blindlist_link::SessionId;
-use blindlist_protocol::{Generation, OperatorSettings};
+use blindlist_protocol::{LinkProfile, OperatorSettings};
 use blindlist_runtime::Time;
 
 use super::address_limit::ClientAddress;
@@ -81,21 +81,26 @@ pub(super) struct ClientSet {
 }
 
 impl ClientSet {
-    pub fn new(generation: &Generation, settings: &OperatorSettings, leases: LeaseTable, tagger: SlotTagger) -> Self {
+    pub fn new(
+        link_profile: &LinkProfile,
+        settings: &OperatorSettings,
+        leases: LeaseTable,
+        tagger: SlotTagger,
+    ) -> Self {
         let (slot_count, batch_slot_count) =
-            (generation.slots_per_request.into(), settings.get_batch_slot_count(generation));
+            (link_profile.slots_per_request.into(), settings.get_batch_slot_count(link_profile));
         let delay = u64::from(settings.reply_delay_ms / settings.batch_interval_ms);
         let slack = u64::from(settings.reply_timeout_ms / settings.batch_interval_ms) - delay;
-        let period = settings.get_phase_count(generation) as u64;
+        let period = settings.get_phase_count(link_profile) as u64;
         // With a tick longer than the slack a response has one chance to leave, so it takes the latest time.
         let (delay, slack) = if period > slack { (delay + slack, 0) } else { (delay, slack) };
         // One batch interval passes before the first batch leaves, and one is left for the network.
-        let deadline = generation.deadline() - generation.get_member_stagger();
+        let deadline = link_profile.deadline() - link_profile.get_member_stagger();
         let max_wait_ticks = (deadline.div_duration_f64(settings.batch_interval()) as u64).saturating_sub(delay + 2);
         // A phase may fill its batch, so that a full group still has a near phase for each client. The average over the
         // phases leaves the same room for a backlog.
         let phases = PhaseTable::new(period as usize, batch_slot_count / slot_count, max_wait_ticks as usize);
-        let timing = ReplyTiming { delay, slack, period, slot_count: generation.get_response_slot_count() };
+        let timing = ReplyTiming { delay, slack, period, slot_count: link_profile.get_response_slot_count() };
         Self {
             sessions: Vec::new(),
             leases,
@@ -103,7 +108,7 @@ impl ClientSet {
             replies: ReplySchedule::new(timing),
             timing,
             buffers: FreeBuffers::default(),
-            request_rate: RequestRate::new(generation),
+            request_rate: RequestRate::new(link_profile),
             over_rate_count: 0,
             forward_queue: VecDeque::new(),
             status_queue: Vec::new(),
@@ -111,11 +116,11 @@ impl ClientSet {
             timeout_ms: settings.reply_timeout_ms.try_into().unwrap_or(u16::MAX),
             slot_count,
             batch_slot_count,
-            deadline: generation.deadline(),
-            lease_timeout: generation.get_lease_timeout(),
-            unadmitted_timeout: generation.request_interval() + UNADMITTED_TIMEOUT,
+            deadline: link_profile.deadline(),
+            lease_timeout: link_profile.get_lease_timeout(),
+            unadmitted_timeout: link_profile.request_interval() + UNADMITTED_TIMEOUT,
             sweep_tick_count: MIN_SWEEP_PERIOD_MS
-                .max(generation.request_interval_ms / 10)
+                .max(link_profile.request_interval_ms / 10)
                 .div_ceil(settings.batch_interval_ms) as usize,
             sweep_index: 0,
             partial_summary: ConfirmedLeaseSummary::default(),

@@ -74,11 +74,11 @@ impl Workers {
         random: Box<dyn Random>,
     ) -> Result<Self, ConfigError> {
         let (coding, assignment) = (create_coding(trust.geometry(), settings)?, settings.get_assignment());
-        let layout = BatchLayout::new(trust.generation(), settings, coding.slice_answer_size())?;
+        let layout = BatchLayout::new(trust.link_profile(), settings, coding.slice_answer_size())?;
         let dispatcher = if assignment.is_pool() {
-            Dispatcher::Pool(Pool::new(trust.generation(), settings, layout, ticket_key, group_index, random))
+            Dispatcher::Pool(Pool::new(trust.link_profile(), settings, layout, ticket_key, group_index, random))
         } else {
-            Dispatcher::Coded(CodedCell::new(coding, trust.generation().get_slot_format()?, assignment))
+            Dispatcher::Coded(CodedCell::new(coding, trust.link_profile().get_slot_format(), assignment))
         };
         Ok(Self { layout, health: WorkerHealth::new(assignment), dispatcher })
     }

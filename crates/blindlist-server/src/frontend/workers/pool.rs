@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use blindlist_protocol::messages::batch::{BatchLayout, KeyHeader, SlotAddress};
-use blindlist_protocol::{Generation, OperatorSettings, SecretKey, encode};
+use blindlist_protocol::{LinkProfile, OperatorSettings, SecretKey, encode};
 use blindlist_runtime::{Random, Time};
 
 use super::probes::Probes;
@@ -54,14 +54,14 @@ pub(super) struct Pool {
 
 impl Pool {
     pub fn new(
-        generation: &Generation,
+        link_profile: &LinkProfile,
         settings: &OperatorSettings,
         layout: BatchLayout,
         ticket_key: &SecretKey,
         group_index: usize,
         random: Box<dyn Random>,
     ) -> Self {
-        let leased_count = settings.get_leases_per_batch(generation) * usize::from(generation.slots_per_request);
+        let leased_count = settings.get_leases_per_batch(link_profile) * usize::from(link_profile.slots_per_request);
         Self {
             routing_key: blake3::derive_key("blindlist key routing v1", &encode(&(ticket_key, group_index))),
             link_slot_count: layout.slot_count,

@@ -48,7 +48,8 @@ impl Fixture {
         let format = TableFormat { backend: Backend::detect(), specs, has_whole_rows: is_pool };
         let files = TableFiles::new(disk.clone(), &deployment.trust, &spec.settings, 0, format);
         let manifest = Manifest {
-            generation: trust.generation_digest(),
+            deployment: trust.deployment_id(),
+            extension: None,
             number: 0,
             epoch: 0,
             parent: VersionId::default(),

@@ -60,7 +60,7 @@ pub(crate) struct TrafficChecker {
 
 impl TrafficChecker {
     pub fn new(cluster: &Cluster) -> Self {
-        let layout = ClientLayout::new(cluster.generation()).expect("the generation is valid");
+        let layout = ClientLayout::new(cluster.link_profile()).expect("the link_profile is valid");
         Self {
             servers: ServerChecker::new(cluster),
             requests: RequestChecker::new(layout.request_shape),
@@ -92,7 +92,7 @@ impl TrafficChecker {
 
     /// A link whose tick is over 1 s has few ticks in a run, of which the first is exempt, so it is counted apart.
     pub fn add_counts(&self, cluster: &Cluster, statistics: &mut Statistics) {
-        let [request, response] = match cluster.generation().request_interval_ms {
+        let [request, response] = match cluster.link_profile().request_interval_ms {
             ..=1000 => ["request", "response"],
             _ => ["long request", "long response"],
         };

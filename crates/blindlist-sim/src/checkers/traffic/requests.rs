@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use blindlist_link::Shape;
-use blindlist_protocol::{Generation, Party, SocketPurpose};
+use blindlist_protocol::{LinkProfile, Party, SocketPurpose};
 use blindlist_runtime::Time;
 use blindlist_runtime::simulation::HostId;
 
@@ -66,11 +66,11 @@ impl RequestLink {
     }
 
     /// Checks that the second member of a group gets each request once, the generation's stagger after the first.
-    fn check_second_copy(&mut self, generation: &Generation, tick: Tick) -> Result<(), String> {
+    fn check_second_copy(&mut self, link_profile: &LinkProfile, tick: Tick) -> Result<(), String> {
         self.copy_count += 1;
         let first = self.previous.filter(|_| self.copy_count == 2).ok_or("the second member got a surplus request")?;
-        let (delay, stagger) = (tick.local_time - first.local_time, generation.get_member_stagger());
-        let is_joining = self.join_start.is_some() && generation.request_interval() > JOIN_INTERVAL;
+        let (delay, stagger) = (tick.local_time - first.local_time, link_profile.get_member_stagger());
+        let is_joining = self.join_start.is_some() && link_profile.request_interval() > JOIN_INTERVAL;
         // Both send times are drawn together, so a wake makes a copy that is overdue leave at once.
         let is_overdue_copy = tick.time == tick.running_since && (is_joining || delay > stagger);
         let follows_overdue_copy = first.time == first.running_since && delay < stagger;
@@ -103,11 +103,11 @@ fn get_max_transition_gap(interval: Duration) -> Duration {
 
 /// Returns the longest gap of a backoff, if a frontend told the client on `host` that it is full shortly before `tick`.
 fn find_max_backoff_gap(cluster: &Cluster, host: HostId, tick: Tick) -> Option<Duration> {
-    let (refusal_time, generation) = (cluster.get_client(host)?.refusal_time?, cluster.generation());
-    let interval = generation.request_interval();
+    let (refusal_time, link_profile) = (cluster.get_client(host)?.refusal_time?, cluster.link_profile());
+    let interval = link_profile.request_interval();
     // A pause of the client, unless it outlasts the lease, delays the backoff.
     let has_paused = tick.local_time - refusal_time > tick.time - tick.running_since;
-    let max_delay = MAX_BACKOFF_DELAY + 2 * interval + generation.get_lease_timeout() * has_paused.into();
+    let max_delay = MAX_BACKOFF_DELAY + 2 * interval + link_profile.get_lease_timeout() * has_paused.into();
     (tick.local_time - refusal_time <= max_delay).then(|| 2 * BACKOFF_TIME.max(interval) + 2 * JOIN_INTERVAL)
 }
 
@@ -121,19 +121,19 @@ impl RequestChecker {
         let frontend = receiver.and_then(|&(host, _)| cluster.get_node_id(host)).ok_or("that is no public address")?;
         check_shape(send.shape, self.shape)?;
         let link = self.links.entry((send.host, frontend.party)).or_default();
-        let generation = cluster.generation();
-        if !frontend.index.is_multiple_of(generation.frontends_per_client.into()) {
-            return link.check_second_copy(generation, tick);
+        let link_profile = cluster.link_profile();
+        if !frontend.index.is_multiple_of(link_profile.frontends_per_client.into()) {
+            return link.check_second_copy(link_profile, tick);
         }
         let copy_count = std::mem::replace(&mut link.copy_count, 1);
         // A process that is killed between two staggered copies sends only the first.
         let was_interrupted = |previous: Tick| previous.running_since != tick.running_since;
         if link.previous.is_some_and(|previous| !was_interrupted(previous))
-            && copy_count != generation.frontends_per_client
+            && copy_count != link_profile.frontends_per_client
         {
             return Err(format!("the previous tick went to {copy_count} frontends"));
         }
-        let interval = generation.request_interval();
+        let interval = link_profile.request_interval();
         let retry_range = link.find_retry_range(interval);
         link.was_sealed = send.header.is_sealed();
         let has_new_route =
@@ -150,7 +150,7 @@ impl RequestChecker {
         let was_late = previous.time - previous.running_since <= interval.min(JOIN_INTERVAL) / 8;
         // A client starts new links when frontends that have not restarted no longer know its sessions.
         let reply_time = cluster.get_client(send.host).and_then(|client| client.handshake_reply_time);
-        let is_new_link = has_new_route && generation.has_long_tick() && reply_time > Some(previous.local_time);
+        let is_new_link = has_new_route && link_profile.has_long_tick() && reply_time > Some(previous.local_time);
         if is_backoff || was_late || is_new_link {
             link.start_joining(tick.time);
             return self.counts.check_gap(gap, None);
@@ -184,7 +184,7 @@ impl RequestChecker {
     }
 
     pub fn check_silence(&self, cluster: &Cluster) -> Result<(), String> {
-        let interval = cluster.generation().request_interval();
+        let interval = cluster.link_profile().request_interval();
         for (&(host, party), link) in &self.links {
             let max_backoff_gap = link.previous.and_then(|previous| find_max_backoff_gap(cluster, host, previous));
             // After a wake, a client may skip a late tick and then restart its schedule.

@@ -193,16 +193,16 @@ impl FrontendLinks {
 
 impl ResponseChecker {
     pub fn new(cluster: &Cluster, layout: ClientLayout) -> Self {
-        let (generation, batch) = (cluster.generation(), cluster.parameters().spec.settings.batch_interval());
-        let interval = generation.request_interval();
+        let (link_profile, batch) = (cluster.link_profile(), cluster.parameters().spec.settings.batch_interval());
+        let interval = link_profile.request_interval();
         let max_slew = if interval > batch { interval / 2 } else { Duration::ZERO };
         let hosts = cluster.list_role(Role::Frontend).into_iter();
         Self {
             layout,
             timing: Timing {
                 interval,
-                lease_timeout: generation.get_lease_timeout(),
-                deadline: generation.deadline(),
+                lease_timeout: link_profile.get_lease_timeout(),
+                deadline: link_profile.deadline(),
                 max_slew,
             },
             frontends: hosts.filter_map(|host| Some((cluster.get_node_id(host)?, FrontendLinks::new(host)))).collect(),

@@ -47,8 +47,9 @@ fn overloaded_links_to_the_last_worker_carry_the_same_slots_at_both_operators() 
     }
     pool.run_for(2 * TICK);
     let deployment = &pool.cluster.deployment;
-    let (generation, settings) = (deployment.trust.generation.get_unverified(), &deployment.topologies[0].settings);
-    let capacity = (settings.get_link_slot_count(generation) * settings.get_phase_count(generation) * 3) as u64;
+    let (link_profile, settings) =
+        (&deployment.trust.get_unverified_link_profile(), &deployment.topologies[0].settings);
+    let capacity = (settings.get_link_slot_count(link_profile) * settings.get_phase_count(link_profile) * 3) as u64;
     let outcomes = pool.run_for(3 * TICK);
     assert!(
         outcomes.failed_count > capacity / 2 && outcomes.on_time_count >= capacity * 9 / 10,

@@ -70,8 +70,8 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
     cluster.wait_until_ready(TIMEOUT)?;
     // The responses to the first slots follow them by up to a deadline.
     let start = Instant::now();
-    cluster.wait_until(TIMEOUT, || Ok((start.elapsed() < spec.generation.deadline()).then(String::new)))?;
-    run_phases(&cluster, record_count, spec.generation.request_interval())?;
+    cluster.wait_until(TIMEOUT, || Ok((start.elapsed() < spec.create_link_profile().deadline()).then(String::new)))?;
+    run_phases(&cluster, record_count, spec.create_link_profile().request_interval())?;
     cluster.stop_all()?;
     print_line("\nEvery answer was correct, none was refused, and the traffic did not change.")?;
     Ok(ExitCode::SUCCESS)

@@ -140,7 +140,7 @@ impl Layout {
     }
 
     pub fn get_frontends_per_cell(&self) -> usize {
-        self.spec.settings.get_frontend_count(&self.spec.generation)
+        self.spec.settings.get_frontend_count(&self.spec.create_link_profile())
     }
 
     /// Returns the share of the CPUs that is busy when every lease is taken and the spare machines are down.

@@ -53,7 +53,7 @@ impl MirrorArguments {
             (generation.max_records as f64, 1e3 / f64::from(generation.publish_interval_ms));
         let [requests_per_wake, bytes_per_wake] = self.estimate_wake(generation);
         let delta_bytes = self.estimate_delta_bytes(generation, 1);
-        let is_in_lane = delta_bytes <= generation.get_max_lane_delta_size() as f64;
+        let is_in_lane = delta_bytes <= generation.create_link_profile().get_max_lane_delta_size() as f64;
         let updates_per_second = if is_in_lane { 0.0 } else { f64::from(client_count) * versions_per_second };
         let update_bytes = POINTER_BYTES + DELTA_HEADER_BYTES + delta_bytes;
         let device_count = f64::from(client_count) * 24.0 / (24.0 - sleep_hours);
@@ -115,6 +115,7 @@ impl MirrorLoad {
 /// Returns the number of possible members of the prefilter.
 fn get_member_range(generation: &Generation) -> f64 {
     generation
+        .create_link_profile()
         .get_prefilter_format()
         .map_or(1.0, |format| f64::from(format.prefix_bits + u8::from(format.is_located)).exp2())
 }

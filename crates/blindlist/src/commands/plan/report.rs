@@ -76,7 +76,7 @@ impl Report {
             is_sufficient: layout.is_sufficient(),
             bottleneck: layout.find_bottleneck(),
             client_count: layout.client_count,
-            slots_per_second: f64::from(layout.client_count) * get_client_slot_rate(generation),
+            slots_per_second: f64::from(layout.client_count) * get_client_slot_rate(&layout.spec.create_link_profile()),
             machine_count: layout.get_machine_count(),
             machine_cpus: layout.hardware.cpu_count,
             machines_per_cell: layout.machines_per_cell,
@@ -86,7 +86,9 @@ impl Report {
             peak_utilization: layout.get_peak_utilization(),
             overhead_share: 1.0 - layout.load.scan_cpus / layout.load.get_total_cpus(),
             max_slots_per_second,
-            max_clients_per_cpu: max_slots_per_second / get_client_slot_rate(generation) / cpu_count,
+            max_clients_per_cpu: max_slots_per_second
+                / get_client_slot_rate(&layout.spec.create_link_profile())
+                / cpu_count,
             saturation_slots_per_second: cpu_count * SATURATION_UTILIZATION * slots_per_cpu_second,
             link_bytes_per_second: BTreeMap::from([
                 ("client to frontend", traffic.client_to_frontend),

@@ -29,16 +29,16 @@ pub struct Traffic {
 
 impl Traffic {
     pub fn new(spec: &DeploymentSpec) -> Result<Self> {
-        let DeploymentSpec { generation, settings, .. } = spec;
+        let (link_profile, settings) = (&spec.create_link_profile(), &spec.settings);
         let (client, batch, control) =
-            (ClientLayout::new(generation)?, create_batch_layout(spec)?, ControlShapes::new(settings)?);
+            (ClientLayout::new(link_profile)?, create_batch_layout(spec)?, ControlShapes::new(settings)?);
         let compute_rates = |shapes: [Shape; 2], interval_ms| {
             shapes.map(|shape| {
                 compute_byte_rate(shape.datagram_count * (shape.datagram_size + IPV4_UDP_HEADER_SIZE), interval_ms)
             })
         };
         let [client_to_frontend, frontend_to_client] =
-            compute_rates([client.request_shape, client.response_shape], generation.request_interval_ms);
+            compute_rates([client.request_shape, client.response_shape], link_profile.request_interval_ms);
         let [frontend_to_worker, worker_to_frontend] =
             compute_rates([batch.key_shape, batch.answer_shape], settings.batch_interval_ms);
         let [store_to_worker, store_to_frontend] =
@@ -46,7 +46,7 @@ impl Traffic {
         let [store_lane, publisher_lane] = [0, spec.publisher_lane_bytes]
             .map(|bytes| compute_byte_rate(bytes.max(spec.replication_lane_bytes), spec.replication_interval_ms));
         let (worker_count, frontend_count) =
-            (settings.get_worker_count() as f64, settings.get_frontend_count(generation) as f64);
+            (settings.get_worker_count() as f64, settings.get_frontend_count(link_profile) as f64);
         let store_to_cell = worker_count * store_to_worker + frontend_count * store_to_frontend;
         Ok(Self {
             client_to_frontend,
