@@ -321,7 +321,7 @@ fn read_section<T>(reader: &mut impl Read, size: u64, decode: fn(&[u8]) -> Resul
 /// Writes the hash, the code, the size of the detail and the detail.
 fn write_change(writer: &mut impl Write, change: &Change) -> io::Result<()> {
     let (code, detail) = match change {
-        Change::Upsert(record) => (record.threat_type() as u8, record.detail()),
+        Change::Upsert(record) => (record.kind().code(), record.detail()),
         Change::Delete(_) => (DELETE_CODE, ""),
     };
     [&change.hash()[..], &[code, detail.len() as u8], detail.as_bytes()]

@@ -56,7 +56,7 @@ fn print_changes(changes: &[Change]) -> io::Result<()> {
                     output,
                     "upsert {} {:?} {}",
                     hex::encode(record.hash()),
-                    record.threat_type(),
+                    record.threat_type().expect("an import has its exceptions in `exceptions`"),
                     record.detail()
                 )?;
             }

@@ -53,7 +53,10 @@ fn deserialize_detail<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Stri
 
 impl From<&Record> for RecordValue {
     fn from(record: &Record) -> Self {
-        Self { threat_type: record.threat_type(), detail: record.detail().to_owned() }
+        Self {
+            threat_type: record.threat_type().expect("sources hold no exceptions"),
+            detail: record.detail().to_owned(),
+        }
     }
 }
 
@@ -246,9 +249,9 @@ impl<'a> Entry<'a> {
         let from_feeds = best.map(|listing| create_record(listing.threat_type, &listing.detail));
         let record = match self.statements.base.as_ref().map(|base| &base.value) {
             // A bare URL states only that the entry is listed.
-            Some(Some(value)) if value.threat_type == ThreatType::Other && value.detail.is_empty() => {
-                from_feeds.filter(|record| record.threat_type() != ThreatType::Other).or(Some(convert_value(value)))
-            }
+            Some(Some(value)) if value.threat_type == ThreatType::Other && value.detail.is_empty() => from_feeds
+                .filter(|record| record.threat_type() != Some(ThreatType::Other))
+                .or(Some(convert_value(value))),
             Some(value) => value.as_ref().map(convert_value),
             None => from_feeds,
         };

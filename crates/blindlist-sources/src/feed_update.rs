@@ -90,7 +90,7 @@ impl FeedBatch {
         self.records.par_extend(changes.par_iter().filter_map(get_upsert).map(|record| FeedRecord {
             hash: record.hash(),
             feed_index,
-            threat_type: record.threat_type(),
+            threat_type: record.threat_type().expect("sources hold no exceptions"),
             detail: record.detail().into(),
         }));
         // A stable sort merges the two sorted runs in linear time.
@@ -190,10 +190,9 @@ impl Sources<'_> {
     fn compare_file(&self, batch: &FeedBatch, feed_index: u32, feed: &FeedState, file: &ParsedFile) -> FeedDifference {
         let is_new = |record: &FeedRecord| {
             let listed = self.get_record(&record.hash);
-            listed.is_none_or(|listed| (listed.threat_type(), listed.detail()) != (record.threat_type, &record.detail))
-                && !self
-                    .find_entry(&record.hash)
-                    .is_ok_and(|entry| entry.listings.contains(&record.to_listing(feed.id)))
+            listed.is_none_or(|listed| {
+                (listed.threat_type(), listed.detail()) != (Some(record.threat_type), &record.detail)
+            }) && !self.find_entry(&record.hash).is_ok_and(|entry| entry.listings.contains(&record.to_listing(feed.id)))
         };
         let line_hash = file.ending.get_exclusive_hash();
         let has_entry = |hash| batch.find_record(feed_index, hash).is_some();

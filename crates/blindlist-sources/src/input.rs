@@ -103,7 +103,7 @@ impl ParsedFile {
         let mut hasher = blake3::Hasher::new();
         for record in changes.iter().filter_map(get_upsert) {
             let detail = record.detail().as_bytes();
-            hasher.update(&record.hash()).update(&[record.threat_type() as u8, detail.len() as u8]).update(detail);
+            hasher.update(&record.hash()).update(&[record.kind().code(), detail.len() as u8]).update(detail);
         }
         let (content_digest, entry_count) = (hasher.finalize().into(), changes.len() as u64);
         let version = FileVersion { content_digest, entry_count, ..FileVersion::default() };

@@ -56,7 +56,7 @@ pub use prefilter::{
 #[cfg(feature = "builder")]
 pub use prefilter::{PrefilterApplied, PrefilterState};
 pub use proof::{VerifiedRow, VerifiedRows, VerifyError, verify_answer, verify_row};
-pub use record::{Change, MAX_DETAIL_SIZE, RECORD_SIZE, Record, RecordError, ThreatType};
+pub use record::{Change, MAX_DETAIL_SIZE, RECORD_SIZE, Record, RecordError, RecordKind, ThreatType};
 #[cfg(feature = "builder")]
 pub use snapshot::get_max_snapshot_size;
 #[cfg(feature = "builder")]

@@ -5,7 +5,7 @@
 //! | Offset | Size | Field |
 //! |---|---|---|
 //! | 0 | 32 | SHA-256 of the expression |
-//! | 32 | 1 | Threat code: 1 malware, 2 phishing, 3 unwanted, 4 other |
+//! | 32 | 1 | Threat code: 1 malware, 2 phishing, 3 unwanted, 4 other, 5 exception |
 //! | 33 | 1 | Detail size, 0 to 200 |
 //! | 34 | 0 to 200 | Detail, UTF-8, followed by zeros |
 
@@ -21,6 +21,7 @@ pub const RECORD_SIZE: usize = 256;
 /// Maximum size of a record's detail in bytes.
 pub const MAX_DETAIL_SIZE: usize = 200;
 
+const EXCEPTION_CODE: u8 = 5;
 const THREAT_CODE_OFFSET: usize = 32;
 const DETAIL_SIZE_OFFSET: usize = 33;
 /// Size of the fields that precede the detail: hash, threat code and detail size.
@@ -93,19 +94,54 @@ impl FromStr for ThreatType {
     }
 }
 
-/// A list entry: the SHA-256 of an expression, a threat type and a detail. Records are ordered by hash first.
+/// What a record states about its expression.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum RecordKind {
+    /// The expression is listed.
+    Threat(ThreatType),
+    /// The entries that cover the expression do not apply to the URLs that it matches.
+    Exception,
+}
+
+impl RecordKind {
+    /// Returns the kind that has the threat code `code`.
+    pub fn from_code(code: u8) -> Option<Self> {
+        if code == EXCEPTION_CODE { Some(Self::Exception) } else { ThreatType::from_code(code).map(Self::Threat) }
+    }
+
+    /// Returns the threat code in a cell.
+    pub fn code(self) -> u8 {
+        self.threat_type().map_or(EXCEPTION_CODE, |threat_type| threat_type as u8)
+    }
+
+    /// Returns the threat type, or `None` for an exception.
+    pub fn threat_type(self) -> Option<ThreatType> {
+        match self {
+            Self::Threat(threat_type) => Some(threat_type),
+            Self::Exception => None,
+        }
+    }
+}
+
+impl From<ThreatType> for RecordKind {
+    fn from(threat_type: ThreatType) -> Self {
+        Self::Threat(threat_type)
+    }
+}
+
+/// A list entry or an exception: the SHA-256 of an expression, a kind and a detail. Records are ordered by hash first.
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Record([u8; RECORD_SIZE]);
 
 impl Record {
     /// Creates a record. Fails if `detail` exceeds [`MAX_DETAIL_SIZE`] bytes.
-    pub fn new(hash: [u8; 32], threat_type: ThreatType, detail: &str) -> Result<Self, RecordError> {
+    pub fn new(hash: [u8; 32], kind: impl Into<RecordKind>, detail: &str) -> Result<Self, RecordError> {
         if detail.len() > MAX_DETAIL_SIZE {
             return Err(RecordError::DetailTooLong { size: detail.len() });
         }
         let mut cell = [0; RECORD_SIZE];
         cell[..THREAT_CODE_OFFSET].copy_from_slice(&hash);
-        cell[THREAT_CODE_OFFSET] = threat_type as u8;
+        cell[THREAT_CODE_OFFSET] = kind.into().code();
         cell[DETAIL_SIZE_OFFSET] = detail.len() as u8;
         cell[RECORD_HEADER_SIZE..][..detail.len()].copy_from_slice(detail.as_bytes());
         Ok(Self(cell))
@@ -116,9 +152,14 @@ impl Record {
         *self.to_compact().hash()
     }
 
-    /// Returns the threat type.
-    pub fn threat_type(&self) -> ThreatType {
-        ThreatType::from_code(self.0[THREAT_CODE_OFFSET]).expect("constructors validate the threat code")
+    /// Returns whether the record is a threat or an exception.
+    pub fn kind(&self) -> RecordKind {
+        self.to_compact().kind()
+    }
+
+    /// Returns the threat type, or `None` for an exception.
+    pub fn threat_type(&self) -> Option<ThreatType> {
+        self.kind().threat_type()
     }
 
     /// Returns the free-text detail.
@@ -159,7 +200,7 @@ impl<'a> CompactRecord<'a> {
     pub(crate) fn read(reader: &mut Reader<'a>) -> Result<Self, DecodeError> {
         let header: &[u8; RECORD_HEADER_SIZE] = reader.0.first_chunk().ok_or(DecodeError::Truncated)?;
         let detail_size = usize::from(header[DETAIL_SIZE_OFFSET]);
-        if ThreatType::from_code(header[THREAT_CODE_OFFSET]).is_none() {
+        if RecordKind::from_code(header[THREAT_CODE_OFFSET]).is_none() {
             return Err(DecodeError::Invalid("unknown threat code"));
         }
         if detail_size > MAX_DETAIL_SIZE {
@@ -183,6 +224,10 @@ impl<'a> CompactRecord<'a> {
         self.0.first_chunk().expect("a record starts with a 32-byte hash")
     }
 
+    pub(crate) fn kind(self) -> RecordKind {
+        RecordKind::from_code(self.0[THREAT_CODE_OFFSET]).expect("constructors validate the threat code")
+    }
+
     /// Writes the record into `cell`, which must be empty.
     pub(crate) fn write_cell(self, cell: &mut Cell) {
         cell[..self.0.len()].copy_from_slice(self.0);
@@ -198,7 +243,7 @@ impl<'a> CompactRecord<'a> {
 /// Omits the hash and the detail: on a client they identify the site that was checked.
 impl fmt::Debug for Record {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        formatter.debug_struct("Record").field("threat_type", &self.threat_type()).finish_non_exhaustive()
+        formatter.debug_struct("Record").field("kind", &self.kind()).finish_non_exhaustive()
     }
 }
 

@@ -15,6 +15,7 @@
 #![forbid(unsafe_code)]
 
 mod components;
+mod coverage;
 mod host;
 mod path;
 mod percent;
@@ -25,6 +26,7 @@ use std::fmt;
 use sha2::{Digest, Sha256};
 
 use components::Components;
+pub use coverage::covers_expression;
 use host::HostKind;
 use path::{MAX_DIRECTORY_DEPTH, PathLayout};
 pub use target::{CheckTarget, UrlDefect};
@@ -66,6 +68,8 @@ pub struct CanonicalUrl {
     host_kind: HostKind,
     /// See [`PathLayout::requested_paths`].
     requested_paths: Vec<String>,
+    /// See [`PathLayout::requested_directory`].
+    requested_directory: Option<String>,
 }
 
 impl CanonicalUrl {
@@ -91,9 +95,9 @@ impl CanonicalUrl {
         let host_start = text.len();
         let host_kind = host::append_host(&mut text, components.host)?;
         let path_start = text.len();
-        let PathLayout { path_end, requested_paths } =
+        let PathLayout { path_end, requested_paths, requested_directory } =
             path::append_path_and_query(&mut text, components.path_and_query);
-        Some(Self { text, host_start, path_start, path_end, host_kind, requested_paths })
+        Some(Self { text, host_start, path_start, path_end, host_kind, requested_paths, requested_directory })
     }
 
     /// Returns the canonical form, scheme included.

@@ -14,6 +14,8 @@ pub(crate) struct PathLayout {
     ///
     /// The browser requests `/kit/%252e%252e/x` from the directory `/kit/`, but the canonical form is `/x`.
     pub requested_paths: Vec<String>,
+    /// If decoding changed the path's structure: the deepest of its first directories that precedes the change.
+    pub requested_directory: Option<String>,
 }
 
 /// Appends the canonical form of `input`, which is empty or starts with a slash or `?`.
@@ -24,7 +26,19 @@ pub(crate) fn append_path_and_query(output: &mut String, input: &[u8]) -> PathLa
     let DecodedPath { path_end, is_restructured } = append_decoded_path(output, &requested_path);
     percent::append_encoded(output, &percent::decode_repeatedly(query));
     let requested_paths = if is_restructured { canonicalize_prefixes(&requested_path) } else { Vec::new() };
-    PathLayout { path_end, requested_paths }
+    let requested_directory = is_restructured.then(|| find_unchanged_directory(&requested_path));
+    PathLayout { path_end, requested_paths, requested_directory }
+}
+
+/// Returns the canonical form of the deepest of the first directories of `requested_path` whose structure decoding keeps.
+fn find_unchanged_directory(requested_path: &[u8]) -> String {
+    let is_directory_end = |&end: &usize| requested_path[end - 1] == b'/' && requested_path[end - 2] != b'/';
+    let ends = (2..=requested_path.len()).filter(is_directory_end).take(MAX_DIRECTORY_DEPTH);
+    let directories = ends.map_while(|end| {
+        let mut path = String::new();
+        (!append_decoded_path(&mut path, &requested_path[..end]).is_restructured).then_some(path)
+    });
+    directories.last().unwrap_or_else(|| "/".to_owned())
 }
 
 struct DecodedPath {

@@ -164,10 +164,10 @@ impl Check {
         let (Some(record), Some(url)) = (answer, &self.url) else { return };
         // This runs on the link thread, where building every expression of a long URL would delay the next request.
         if let Some(index) = self.hashes.iter().position(|candidate| candidate == hash)
+            && let Some(threat_type) = record.threat_type()
             && let Some(expression) = url.get_expression(index)
         {
-            self.matches
-                .push((index, Match { expression, threat_type: record.threat_type(), detail: record.detail().into() }));
+            self.matches.push((index, Match { expression, threat_type, detail: record.detail().into() }));
         }
     }
 

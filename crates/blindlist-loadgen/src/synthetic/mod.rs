@@ -158,7 +158,11 @@ fn get_changed_index(group: u64) -> u64 {
 
 fn create_original_line(index: u64) -> ListLine {
     let record = create_synthetic_record(index);
-    ListLine::new(get_synthetic_expression(index), record.threat_type(), record.detail())
+    ListLine::new(
+        get_synthetic_expression(index),
+        record.threat_type().expect("synthetic records are threats"),
+        record.detail(),
+    )
 }
 
 fn create_changed_line(group: u64) -> ListLine {

@@ -120,7 +120,7 @@ impl AnswerChecker<'_> {
     fn find_matches<'a>(&'a self, expressions: &'a [String], source_index: usize) -> Vec<(&'a str, &'a str, &'a str)> {
         let matches = expressions.iter().filter_map(|expression| {
             let record = self.model.find_record(&hash_expression(expression), source_index)?;
-            Some((expression.as_str(), record.threat_type().as_str(), record.detail()))
+            Some((expression.as_str(), record.threat_type()?.as_str(), record.detail()))
         });
         let mut matches: Vec<_> = matches.collect();
         matches.sort_unstable();

@@ -18,7 +18,7 @@ pub(super) fn find_matches(ledger: &Ledger, url: &str, version: u64) -> Result<V
     let list = ledger.get_list(version).ok_or_else(|| format!("{url} was answered from unsaved version {version}"))?;
     let find_match = |expression: String| {
         let record = list.get(&hash_expression(&expression))?;
-        Some(Match { expression, threat_type: record.threat_type(), detail: record.detail().to_owned() })
+        Some(Match { expression, threat_type: record.threat_type()?, detail: record.detail().to_owned() })
     };
     Ok(list_url_expressions(url).into_iter().filter_map(find_match).collect())
 }

@@ -100,7 +100,7 @@ impl List {
     fn expect_contents(&mut self, expected: &Contents) {
         self.save_version();
         let actual: BTreeSet<_> =
-            self.table.iter_records().map(|record| (record.hash(), record.threat_type())).collect();
+            self.table.iter_records().map(|record| (record.hash(), record.threat_type().unwrap())).collect();
         let hashes = expected.iter().map(|(expression, threat_type)| (hash_expression(expression), *threat_type));
         assert!(actual == hashes.collect(), "expected {expected:?}; the table has {} records", actual.len());
     }

@@ -292,7 +292,12 @@ fn open_release_state(name: &str) -> Publisher {
     let parse_line = |line: &str| {
         let line: Value = serde_json::from_str(line).unwrap();
         let [hash, threat_type, detail] = ["hash", "threat_type", "detail"].map(|key| line[key].as_str().unwrap());
-        Record::new(hex::FromHex::from_hex(hash).unwrap(), threat_type.parse().unwrap(), detail).unwrap()
+        Record::new(
+            hex::FromHex::from_hex(hash).unwrap(),
+            threat_type.parse::<blindlist_table::ThreatType>().unwrap(),
+            detail,
+        )
+        .unwrap()
     };
     let (export, empty_table) =
         (String::from_utf8(read_fixture(&format!("{name}.jsonl"))).unwrap(), publisher.get_version().table);

@@ -137,8 +137,11 @@ fn print_records(table: &Table) -> Result<()> {
     records.sort_unstable();
     let mut output = BufWriter::new(std::io::stdout().lock());
     let result = records.iter().try_for_each(|record| {
-        let line =
-            ExportLine { hash: record.hash(), threat_type: record.threat_type(), detail: record.detail().into() };
+        let line = ExportLine {
+            hash: record.hash(),
+            threat_type: record.threat_type().expect("sources hold no exceptions"),
+            detail: record.detail().into(),
+        };
         write_message(&mut output, &line)
     });
     result.and_then(|()| output.flush()).map_err(convert_output_error)

@@ -42,10 +42,9 @@ pub fn write_feed_state(path: &Path, contents: &SavedContents) -> Result<Digest>
         "it exists and is not a feed state file"
     );
     let (mut summary, metadata) = (RecordSummary::default(), &contents.metadata);
-    contents
-        .table
-        .iter_records()
-        .for_each(|record| summary.add_record(record.hash(), record.threat_type(), record.detail()));
+    contents.table.iter_records().for_each(|record| {
+        summary.add_record(record.hash(), record.threat_type().expect("sources hold no exceptions"), record.detail())
+    });
     let (record_count, digest) = (summary.record_count.to_le_bytes(), metadata.compute_digest());
     let bytes = [HEADER_PREFIX, b"2\n", &record_count, &summary.digest, &digest, &metadata.encode()].concat();
     replace_file(path, &bytes, PUBLIC_MODE)?;

@@ -101,7 +101,9 @@ fn print_versions(stores: &StoreDirectories, json: bool) -> Result<()> {
 /// Returns the sorted records of a version, so that only one table is in memory at a time.
 fn read_records(stores: &StoreDirectories, number: Option<u64>) -> Result<(Vec<CompactRecord>, FeedIndex)> {
     let SavedContents { table, metadata, .. } = stores.read_contents(number)?;
-    let compact_record = |record: Record| (record.hash(), record.threat_type(), record.detail().into());
+    let compact_record = |record: Record| {
+        (record.hash(), record.threat_type().expect("sources hold no exceptions"), record.detail().into())
+    };
     let mut records: Vec<CompactRecord> = table.iter_records().map(compact_record).collect();
     records.sort_unstable();
     Ok((records, FeedIndex::new(metadata)?))

@@ -151,7 +151,8 @@ impl List<'_> {
         for ((url, entry), actual) in cases.into_iter().zip(reports) {
             let version = self.version;
             let result = entry.map_or(CheckResult::NotListed { version }, |(expression, record)| {
-                let found = Match { expression, threat_type: record.threat_type(), detail: record.detail().to_owned() };
+                let threat_type = record.threat_type().expect("the demo lists only threats");
+                let found = Match { expression, threat_type, detail: record.detail().to_owned() };
                 CheckResult::Listed { version, matches: vec![found] }
             });
             let expected = CheckReport::new(url, &result);

@@ -1,0 +1,44 @@
+//! Which entries an exception cancels.
+
+use blindlist_url::{CanonicalUrl, covers_expression};
+
+#[test]
+fn expression_covers_itself_its_subdomains_and_its_subpaths() {
+    for (covering, covered, expected) in [
+        ("v.example/", "v.example/", true),
+        ("v.example/", "www.v.example/a/b?c", true),
+        ("v.example/a/", "v.example/a/b", true),
+        ("v.example/a", "v.example/a?b", true),
+        ("[::1]/", "[::1]/a", true),
+        ("v.example/a%25", "v.example/a%25?b", true),
+        ("v.example/a", "v.example/a/b", false),
+        ("v.example/a?b", "v.example/a", false),
+        ("v.example/kit/", "www.v.example/", false),
+        ("www.v.example/", "v.example/page", false),
+        ("v.example/", "xv.example/", false),
+    ] {
+        assert_eq!(covers_expression(covering, covered), expected, "covering={covering} covered={covered}");
+    }
+}
+
+#[test]
+fn exception_applies_only_if_it_matches_both_readings_of_the_path() {
+    for (path, exception, expected) in [
+        ("/allowed/page", "www.v.example/allowed/page", true),
+        ("/kit/../allowed/page", "www.v.example/allowed/", true),
+        ("/o/a%2Fb.html", "www.v.example/o/a/b.html", true),
+        ("/allowed/a/..%2Fb", "www.v.example/allowed/", true),
+        ("/kit/..%2Fallowed/page", "www.v.example/", true),
+        ("/kit/..%2Fallowed/page", "www.v.example/allowed/", false),
+        ("/kit/..%2Fallowed/page", "www.v.example/allowed/page", false),
+        ("/kit%2F..%2Fallowed/page", "www.v.example/allowed/", false),
+        ("/kit/%252e%252e/allowed/", "www.v.example/allowed/", false),
+        ("/allowed/..%2Fkit/", "www.v.example/allowed/", false),
+        ("/allowed/..%5Ckit", "www.v.example/allowed/", false),
+        ("/page%3F.html", "www.v.example/page", false),
+    ] {
+        let url = CanonicalUrl::parse(format!("https://www.v.example{path}").as_bytes()).unwrap();
+        assert!(url.get_expressions().iter().any(|expression| expression == exception), "path={path}");
+        assert_eq!(url.is_entry_cancelled("v.example/", exception), expected, "path={path} exception={exception}");
+    }
+}
