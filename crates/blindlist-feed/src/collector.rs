@@ -1,17 +1,18 @@
 //! Runs the format parsers in parallel and merges their output in input order.
 
-use std::collections::{BTreeSet, HashSet};
+use std::collections::{BTreeSet, HashMap, HashSet};
 use std::path::Path;
 use std::sync::Arc;
 
 use rayon::prelude::*;
 
 use crate::background_task::BackgroundTask;
-use crate::entry::{Counts, EntryBuffer, Exceptions, MAX_ERROR_TEXT_LINKS, Position};
+use crate::entry::{Counts, EntryBuffer, Exceptions, MAX_ERROR_TEXT_LINKS, Position, RowHashes};
 use crate::entry_set::EntrySet;
+use crate::exceptions::{StatedException, select_exceptions};
 use crate::{
-    Completeness, FeedFormat, FileSummary, Import, ImportError, ImportMode, ImportOptions, MAX_LAST_ENTRIES,
-    ParentTags, RefusalReason, SkipReason, SkippedEntry,
+    Completeness, Ending, Exception, FeedFormat, FileSummary, Import, ImportError, ImportMode, ImportOptions,
+    MAX_LAST_ENTRIES, ParentTags, RefusalReason, SkipReason, SkippedEntry,
 };
 
 /// Bytes of one parallel parse. At most two batches are in memory.
@@ -27,6 +28,10 @@ const MIN_TITLED_LIST_SITES: usize = 3;
 pub(crate) struct Collector<'a> {
     pub options: &'a ImportOptions,
     entries: EntrySet,
+    exceptions: Vec<StatedException>,
+    important_rules: HashSet<[u8; 32]>,
+    /// The last row of the current file that has an entry or exception.
+    pub last_row: RowHashes,
     covered_expressions: Vec<String>,
     parent_tags: Vec<([u8; 32], ParentTags)>,
     skipped: Vec<SkippedEntry>,
@@ -38,6 +43,9 @@ impl<'a> Collector<'a> {
         Self {
             options,
             entries: EntrySet::default(),
+            exceptions: Vec::new(),
+            important_rules: HashSet::new(),
+            last_row: RowHashes::default(),
             covered_expressions: Vec::new(),
             parent_tags: Vec::new(),
             skipped: Vec::new(),
@@ -53,11 +61,14 @@ impl<'a> Collector<'a> {
         format: FeedFormat,
         create_parser: impl FnOnce(&[Item]) -> Result<Parse, RefusalReason> + 'b,
     ) -> FileCollector<'a, 'b, Item> {
+        self.last_row = RowHashes::default();
         let summary = FileSummary {
             file: file.to_owned(),
             format,
             entry_count: 0,
             skipped_count: 0,
+            columns: None,
+            ending: Ending::default(),
             last_entry: None,
             last_entries: Vec::new(),
             row_count: 0,
@@ -100,16 +111,40 @@ impl<'a> Collector<'a> {
                 !(1..=line_count).contains(&self.entries.get_occurrence_count(hash))
             });
         }
-        let changes = self.entries.into_changes();
+        let exceptions = select_exceptions(&self.exceptions, &self.entries, &self.important_rules);
+        self.retain_exclusive_hashes(&exceptions);
+        let (changes, expressions) = self.entries.into_changes();
         Ok(Import {
             duplicate_count: self.files.iter().map(|file| file.entry_count).sum::<u64>() - changes.len() as u64,
             changes,
+            expressions,
+            exceptions,
+            next_change_time: None,
             covered_expressions: self.covered_expressions,
             parent_tags: self.parent_tags,
             skipped: self.skipped,
             skipped_count: self.files.iter().map(|file| file.skipped_count).sum(),
             files: self.files,
         })
+    }
+
+    /// Removes from the unterminated lines each hash that a terminated line states too, or that has no effect.
+    fn retain_exclusive_hashes(&mut self, exceptions: &[Exception]) {
+        let lines: Vec<_> = self.files.iter_mut().filter_map(|file| file.ending.unterminated_line.as_mut()).collect();
+        let mut line_counts = HashMap::<_, usize>::new();
+        lines
+            .iter()
+            .flat_map(|line| &line.exclusive_hashes)
+            .for_each(|hash| *line_counts.entry(*hash).or_default() += 1);
+        for line in lines {
+            line.exclusive_hashes.retain(|hash| {
+                let total_count = match exceptions.binary_search_by(|exception| exception.hash.cmp(hash)) {
+                    Ok(_) => self.exceptions.iter().filter(|exception| exception.hash == *hash).count(),
+                    Err(_) => self.entries.get_occurrence_count(hash),
+                };
+                (1..=line_counts[hash]).contains(&total_count)
+            });
+        }
     }
 }
 
@@ -161,6 +196,8 @@ impl<Item: Send + Sync + 'static> FileCollector<'_, '_, Item> {
         self.summary.skipped_count = self.counts.skipped + cancelled_count;
         (self.summary.row_count, self.summary.cancelled_count) = (self.counts.rows, cancelled_count);
         self.check_counts()?;
+        self.collector.exceptions.append(&mut self.exceptions.stated);
+        self.collector.important_rules.extend(&self.exceptions.important_rules);
         self.collector.files.push(self.summary);
         self.collector.entries.append_set(self.entries);
         self.collector.entries.enforce_max_records(self.collector.options.max_records)
@@ -221,6 +258,7 @@ impl<Item: Send + Sync + 'static> FileCollector<'_, '_, Item> {
         }
         let parse_item = self.parse_item.clone().expect("a failure of create_parser ends the import");
         let options = Arc::new(self.collector.options.clone());
+        let file_index = self.collector.files.len() as u32;
         let batch = std::mem::take(&mut self.batch);
         self.batch_bytes = 0;
         let task = BackgroundTask::spawn(move || {
@@ -228,7 +266,7 @@ impl<Item: Send + Sync + 'static> FileCollector<'_, '_, Item> {
                 parse_item(item, &mut buffer);
                 buffer
             };
-            let buffers = batch.par_iter().fold(|| EntryBuffer::new(options.clone()), add_item).collect();
+            let buffers = batch.par_iter().fold(|| EntryBuffer::new(options.clone(), file_index), add_item).collect();
             ParsedBatch { buffers, _items: batch }
         });
         self.merge_previous_batch()?;
@@ -251,6 +289,9 @@ impl<Item: Send + Sync + 'static> FileCollector<'_, '_, Item> {
         }
         self.summary.entry_count += buffer.entries.len() as u64;
         self.summary.last_entry = buffer.last_entry.or(self.summary.last_entry);
+        if !buffer.last_row.hashes.is_empty() {
+            self.collector.last_row = buffer.last_row;
+        }
         let mut last_entries = Vec::new();
         let hashes = self.summary.last_entries.iter().chain(buffer.entries.iter().map(|entry| &entry.hash));
         for hash in hashes.rev() {

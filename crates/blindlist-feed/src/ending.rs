@@ -2,6 +2,9 @@
 
 use std::io::{self, Read};
 
+use serde::{Deserialize, Serialize};
+
+use crate::entry::RowHashes;
 use crate::input::count_newlines;
 use crate::{Completeness, FeedFormat, FileSummary, UnterminatedLine};
 
@@ -10,6 +13,32 @@ const TAIL_BYTES: usize = 256;
 
 /// The words of a trailer, as in `# END 2 entries` (Feodo Tracker) and `# Number of entries: 2` (ThreatFox, URLhaus).
 const TRAILER_WORDS: [&str; 8] = ["end", "number", "of", "entries", "rows", "records", "total", "count"];
+
+/// What the end of a file shows about a truncation.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Ending {
+    /// Whether the last line is a comment that states the right number of entries.
+    pub has_trailer: bool,
+    /// Whether the file is a known export without its trailer, or a TAXII page that states that more follow.
+    pub lacks_trailer: bool,
+    /// Whether the file is one JSON document that holds the whole list.
+    pub is_json_document: bool,
+    /// Whether only whitespace follows the last line terminator.
+    pub ends_with_newline: bool,
+    /// The hash of the last entry, in input order, that no other line cancels.
+    pub last_entry: Option<[u8; 32]>,
+    /// Present if the file may be truncated within its last line. The line is imported; the caller decides.
+    pub unterminated_line: Option<UnterminatedLastLine>,
+}
+
+/// A last line that has no line terminator, and whose syntax does not show that it is complete.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct UnterminatedLastLine {
+    /// The line number, from 1.
+    pub line: u64,
+    /// The changes and exceptions that no terminated line of the import states. They are wrong if the line is truncated.
+    pub exclusive_hashes: Vec<[u8; 32]>,
+}
 
 /// Tracks the last line of the text that is read through it.
 pub(crate) struct LastLineTracker<Reader> {
@@ -36,13 +65,25 @@ impl<Reader> LastLineTracker<Reader> {
 
     /// Sets `completeness` and `unterminated_line` of `summary`, after the whole text is read. A valid gzip stream
     /// proves nothing, since truncated text can be compressed.
-    pub fn describe_ending(&self, summary: &mut FileSummary) {
+    pub fn describe_ending(&self, summary: &mut FileSummary, last_row: &RowHashes) {
         let stated_count = self.parse_trailer();
         if stated_count.is_some() {
             summary.completeness = Completeness::Unknown;
         }
         let counts = [summary.row_count, summary.entry_count + summary.skipped_count];
         summary.has_trailer = stated_count.is_some_and(|count| counts.contains(&count));
+        let (ending, line) = (&mut summary.ending, self.newline_count + 1);
+        ending.has_trailer = summary.has_trailer;
+        ending.lacks_trailer &= stated_count.is_none();
+        ending.is_json_document = summary.format == FeedFormat::Json && !ending.lacks_trailer;
+        ending.ends_with_newline = self.is_line_blank;
+        ending.last_entry = summary.last_entries.last().copied();
+        let hashes = if last_row.end_line == line { last_row.hashes.clone() } else { Vec::new() };
+        let is_delimited =
+            summary.format == FeedFormat::Json || (summary.format == FeedFormat::Jsonl && !hashes.is_empty());
+        if !(ending.ends_with_newline || ending.has_trailer || is_delimited) {
+            ending.unterminated_line = Some(UnterminatedLastLine { line, exclusive_hashes: hashes });
+        }
         if summary.has_trailer || (summary.format == FeedFormat::Json && summary.completeness == Completeness::Unknown)
         {
             summary.completeness = Completeness::Complete;

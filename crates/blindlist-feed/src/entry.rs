@@ -6,6 +6,7 @@ use std::sync::Arc;
 use blindlist_table::{Change, MAX_DETAIL_SIZE, Record, ThreatType};
 use blindlist_url::CanonicalUrl;
 
+use crate::exceptions::StatedException;
 use crate::location::{
     covers_public_suffix, get_site, has_private_address, is_local_host, parse_location, trim_padding,
 };
@@ -28,9 +29,15 @@ pub fn get_specificity(threat_type: ThreatType, detail: &str) -> u8 {
     2 * threat_rank + u8::from(!detail.is_empty())
 }
 
-/// A change in a fifth of the size of a [`Change`], which makes sorting cheaper.
+/// The [`Entry::file_index`] of an entry that several files have.
+const SEVERAL_FILES: u32 = u32::MAX;
+
+/// A change in a third of the size of a [`Change`], which makes sorting cheaper.
 pub(crate) struct Entry {
     pub hash: [u8; 32],
+    expression: Box<str>,
+    /// The index of the file that has the entry, or [`SEVERAL_FILES`].
+    pub file_index: u32,
     /// `None` for a delete.
     pub threat_type: Option<ThreatType>,
     /// At most [`MAX_DETAIL_SIZE`].
@@ -50,13 +57,27 @@ impl Entry {
             // An operation also overrides the entries of earlier files, which are merged afterwards.
             self.has_operation |= later.has_operation;
         }
+        if self.file_index != later.file_index {
+            self.file_index = SEVERAL_FILES;
+        }
         self.occurrence_count = self.occurrence_count.saturating_add(later.occurrence_count);
     }
 
-    pub fn into_change(self) -> Change {
-        let Some(threat_type) = self.threat_type else { return Change::Delete(self.hash) };
-        Change::Upsert(Record::new(self.hash, threat_type, &self.detail).expect("add_fields checks the detail length"))
+    /// Returns the change and its expression.
+    pub fn into_change(self) -> (Change, Box<str>) {
+        let create_record = |threat_type| {
+            Record::new(self.hash, threat_type, &self.detail).expect("add_fields checks the detail length")
+        };
+        (self.threat_type.map(create_record).map_or(Change::Delete(self.hash), Change::Upsert), self.expression)
     }
+}
+
+/// The entries and exceptions of one line, record or array element.
+#[derive(Default)]
+pub(crate) struct RowHashes {
+    /// The line on which the row ends.
+    pub end_line: u64,
+    pub hashes: Vec<[u8; 32]>,
 }
 
 /// The fields of one JSON object or CSV record. An absent field is empty.
@@ -114,10 +135,12 @@ pub(crate) type RowTime = (Notation, u64);
 /// The hashes with which Adblock exceptions and withdrawn rows cancel other entries of their file.
 #[derive(Default)]
 pub(crate) struct Exceptions {
+    /// The `@@` rules and the elements of allow arrays.
+    pub stated: Vec<StatedException>,
     ordinary: Vec<[u8; 32]>,
     important: Vec<[u8; 32]>,
     /// Blocking rules with `$important`, which only an important exception cancels.
-    important_rules: Vec<[u8; 32]>,
+    pub important_rules: Vec<[u8; 32]>,
     /// The withdrawn rows.
     pub rows: Vec<([u8; 32], Position)>,
     /// The times of the withdrawn rows that state one.
@@ -128,6 +151,7 @@ pub(crate) struct Exceptions {
 
 impl Exceptions {
     pub fn append(&mut self, other: &mut Self) {
+        self.stated.append(&mut other.stated);
         self.ordinary.append(&mut other.ordinary);
         self.important.append(&mut other.important);
         self.important_rules.append(&mut other.important_rules);
@@ -161,6 +185,10 @@ pub(crate) struct EntryBuffer {
     pub options: Arc<ImportOptions>,
     /// Position of the entry being parsed.
     pub position: Position,
+    /// The line terminators within the entry being parsed.
+    pub extra_line_count: u64,
+    file_index: u32,
+    pub last_row: RowHashes,
     /// The last position that [`Counts::rows`] includes.
     counted_position: Option<Position>,
     pub entries: Vec<Entry>,
@@ -178,8 +206,11 @@ pub(crate) struct EntryBuffer {
 }
 
 impl EntryBuffer {
-    pub fn new(options: Arc<ImportOptions>) -> Self {
+    pub fn new(options: Arc<ImportOptions>, file_index: u32) -> Self {
         Self {
+            extra_line_count: 0,
+            file_index,
+            last_row: RowHashes::default(),
             options,
             position: Position::default(),
             counted_position: None,
@@ -241,8 +272,28 @@ impl EntryBuffer {
         self.exceptions.withdrawal_times.extend(time.map(|time| (self.position, time)));
     }
 
-    /// Cancels the file's entries for `location`, before or after this line.
+    /// Cancels the file's entries for `location`, and exempts it from the file's wider entries.
     pub fn add_exception(&mut self, location: &Location, is_important: bool) {
+        self.cancel_rules(location, is_important);
+        for (url, hash) in location.list_urls().zip(location.list_hashes()) {
+            self.record_row_hash(hash);
+            let (url, file_index) = (url.clone(), self.file_index);
+            self.exceptions.stated.push(StatedException { hash, url, file_index, is_important });
+        }
+    }
+
+    fn record_row_hash(&mut self, hash: [u8; 32]) {
+        let end_line = self.position.line + self.extra_line_count;
+        // A JSON document may be one line.
+        if std::mem::replace(&mut self.last_row.end_line, end_line) != end_line || self.position.element_index.is_some()
+        {
+            self.last_row.hashes.clear();
+        }
+        self.last_row.hashes.push(hash);
+    }
+
+    /// Cancels the file's entries for `location`, before or after this line.
+    pub fn cancel_rules(&mut self, location: &Location, is_important: bool) {
         let hashes = if is_important { &mut self.exceptions.important } else { &mut self.exceptions.ordinary };
         hashes.extend(location.list_hashes());
     }
@@ -295,9 +346,6 @@ impl EntryBuffer {
         has_operation: bool,
     ) -> Result<(), SkipReason> {
         let Location { url, has_host_wildcard, has_path_wildcard, .. } = location;
-        if threat_type.is_some() && location.has_fragment_route {
-            return Err(SkipReason::FragmentRoute);
-        }
         // A delete is exempt, so that a public suffix that was once allowed can always be removed.
         if threat_type.is_some() && !self.options.allow_public_suffixes && covers_public_suffix(url) {
             return Err(SkipReason::PublicSuffix);
@@ -312,8 +360,17 @@ impl EntryBuffer {
             let tags =
                 (self.options.collects_parent_tags && threat_type.is_some()).then(|| ParentTags::from_entry(url));
             self.parent_tags.extend(tags.filter(|tags| !tags.is_empty()).map(|tags| (hash, tags)));
-            self.last_entry = Some(LastEntry { hash, line: self.position.line });
-            self.entries.push(Entry { hash, threat_type, detail: detail.into(), has_operation, occurrence_count: 1 });
+            self.last_entry = Some(LastEntry { hash, line: self.position.line + self.extra_line_count });
+            self.record_row_hash(hash);
+            self.entries.push(Entry {
+                hash,
+                expression: url.as_entry_expression().into(),
+                file_index: self.file_index,
+                threat_type,
+                detail: detail.into(),
+                has_operation,
+                occurrence_count: 1,
+            });
         }
         let is_partial =
             (*has_host_wildcard && !url.covers_subdomains()) || (*has_path_wildcard && !url.covers_subpaths());

@@ -45,14 +45,19 @@ impl EntrySet {
         Ok(())
     }
 
-    /// Returns how many entries had `hash`. Call it after `remove_duplicates`.
-    pub fn get_occurrence_count(&self, hash: &[u8; 32]) -> usize {
-        let index = self.entries.binary_search_by(|entry| entry.hash.cmp(hash));
-        index.map_or(0, |index| self.entries[index].occurrence_count as usize)
+    /// Call it after `remove_duplicates`.
+    pub fn find_entry(&self, hash: &[u8; 32]) -> Option<&Entry> {
+        self.entries.binary_search_by(|entry| entry.hash.cmp(hash)).ok().map(|index| &self.entries[index])
     }
 
-    pub fn into_changes(self) -> Vec<Change> {
-        self.entries.into_par_iter().map(Entry::into_change).collect()
+    /// Returns how many entries had `hash`. Call it after `remove_duplicates`.
+    pub fn get_occurrence_count(&self, hash: &[u8; 32]) -> usize {
+        self.find_entry(hash).map_or(0, |entry| entry.occurrence_count as usize)
+    }
+
+    /// Returns the changes and their expressions.
+    pub fn into_changes(self) -> (Vec<Change>, Vec<Box<str>>) {
+        self.entries.into_par_iter().map(Entry::into_change).unzip()
     }
 
     /// Leaves one entry per hash, in ascending hash order.

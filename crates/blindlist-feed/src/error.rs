@@ -158,6 +158,17 @@ pub enum RefusalReason {
     },
 }
 
+impl RefusalReason {
+    /// Returns the setting that the message ends with.
+    pub fn get_hint(&self) -> Option<&SettingHint> {
+        match self {
+            Self::AmbiguousTable { hint, .. } => hint.as_ref(),
+            Self::NoEntryArray { hint, .. } => Some(hint),
+            _ => None,
+        }
+    }
+}
+
 impl From<io::Error> for RefusalReason {
     /// Recovers a reason that a reader adapter wrapped with `io::Error::other`.
     fn from(error: io::Error) -> Self {

@@ -55,6 +55,7 @@ pub(crate) fn parse_feed(mut text: impl Read, file: &Path, collector: &mut Colle
     let needs_trailer = prefix.starts_with(b"#") && prefix_text.lines().take(MAX_BANNER_LINES).any(has_marker);
     if let Some(summary) = collector.files.last_mut().filter(|_| needs_trailer && settings.format.is_none()) {
         summary.completeness = Completeness::MissingTrailer;
+        summary.ending.lacks_trailer = true;
     }
     Ok(())
 }

@@ -18,6 +18,7 @@ mod ending;
 mod entry;
 mod entry_set;
 mod error;
+mod exceptions;
 mod format;
 mod input;
 mod list_line;
@@ -32,15 +33,19 @@ use std::cell::Cell;
 use std::fs::File;
 use std::io::{self, Read};
 use std::path::{Path, PathBuf};
+use std::time::SystemTime;
 
 use collector::Collector;
 use ending::LastLineTracker;
+pub use ending::{Ending, UnterminatedLastLine};
 pub use entry::get_specificity;
 pub use error::{ImportError, RefusalReason};
 pub use list_line::{ListLine, Operation};
 pub use location::{Location, list_url_columns, parse_location};
 pub use parent_tags::ParentTags;
-pub use report::{Completeness, FileSummary, Import, LastEntry, SkipReason, SkippedEntry, UnterminatedLine};
+pub use report::{
+    ColumnReport, Completeness, Exception, FileSummary, Import, LastEntry, SkipReason, SkippedEntry, UnterminatedLine,
+};
 pub use settings::{ColumnName, FeedFormat, FeedSettings, RowCondition, RowConditionError, SettingHint};
 pub use url_lines::read_url_lines;
 
@@ -84,6 +89,8 @@ pub struct ImportOptions {
     pub max_file_bytes: u64,
     /// Maximum length of [`Import::skipped`]. Default: 1,000.
     pub max_skipped_samples: usize,
+    /// The time at which indicators must be valid. Default: the time of [`new`](Self::new).
+    pub now: SystemTime,
     /// With any of these expressions, the import yields [`Import::covered_expressions`] and no changes. Default: none.
     pub searched_expressions: Vec<String>,
     /// Fills [`Import::parent_tags`]. Default: `false`.
@@ -101,6 +108,7 @@ impl ImportOptions {
             allow_empty: false,
             max_file_bytes: DEFAULT_MAX_FILE_BYTES,
             max_skipped_samples: 1000,
+            now: SystemTime::now(),
             searched_expressions: Vec::new(),
             collects_parent_tags: false,
         }
@@ -156,7 +164,7 @@ fn import_sources(
             let mut text = LastLineTracker::new(text);
             format::parse_feed(&mut text, &path, &mut collector)?;
             let summary = collector.files.last_mut().expect("parse_feed adds a summary");
-            text.describe_ending(summary);
+            text.describe_ending(summary, &collector.last_row);
             summary.is_gzip = is_gzip;
             let may_be_empty = options.allow_empty
                 || text.parse_trailer() == Some(0)

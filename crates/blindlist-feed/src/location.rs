@@ -3,6 +3,7 @@
 //! Canonicalisation accepts nearly any text: `404` is an IPv4 address and `N/A` a URL. Feeds contain titles and error
 //! messages, so import is stricter.
 
+use std::cmp::Ordering;
 use std::net::IpAddr;
 
 use blindlist_url::{CanonicalUrl, CheckTarget, UrlDefect, hash_expression};
@@ -12,6 +13,20 @@ use crate::SkipReason;
 /// Spellings that keep a URL in a report from becoming a link, and their meanings.
 const DEFANGED_SPELLINGS: [(&str, &str); 7] =
     [("[.]", "."), ("(.)", "."), ("{.}", "."), ("[dot]", "."), ("[:]", ":"), ("[://]", "://"), ("[/]", "/")];
+
+/// The providers in whose wildcard rules the label is a region or service, which many customers share.
+const REGION_WILDCARD_DOMAINS: [&str; 10] = [
+    ".amazonaws.com",
+    ".amazonaws.com.cn",
+    ".appspot.com",
+    ".azurecontainer.io",
+    ".customer-oci.com",
+    ".digitaloceanspaces.com",
+    ".dweb.link",
+    ".linodeobjects.com",
+    ".oraclecloudapps.com",
+    ".run.app",
+];
 
 const ENCLOSING_PAIRS: [(char, char); 6] = [('<', '>'), ('"', '"'), ('\'', '\''), ('`', '`'), ('“', '”'), ('‘', '’')];
 
@@ -103,8 +118,6 @@ pub struct Location {
     pub has_host_wildcard: bool,
     /// Whether the text has `*` after a directory.
     pub has_path_wildcard: bool,
-    /// Whether a route in the fragment, as in `/#/form/7`, names one page of the host or directory that `url` covers.
-    pub has_fragment_route: bool,
     /// The URL as it is written, if only its path or query looks defanged: brackets are valid there.
     pub literal_url: Option<CanonicalUrl>,
 }
@@ -146,18 +159,13 @@ pub fn parse_location(text: &str) -> Result<Location, SkipReason> {
     let refanged = parse_literal_location(&text);
     let (false, Ok(literal)) = (has_defanged_scheme, result) else { return refanged };
     // `/kit/[.][.]/` must not list the host.
-    let get_shape = |url: &CanonicalUrl| (url.path_and_query().matches('/').count(), is_directory(url));
+    let get_shape = |url: &CanonicalUrl| (url.path_and_query().matches('/').count(), url.is_directory());
     Ok(match refanged {
         Ok(location) if location.url != literal.url && get_shape(&location.url) == get_shape(&literal.url) => {
             Location { literal_url: Some(literal.url), ..location }
         }
         _ => literal,
     })
-}
-
-/// Returns whether the entry of `url` is a host or a directory, which covers other paths.
-pub(crate) fn is_directory(url: &CanonicalUrl) -> bool {
-    url.path_and_query().ends_with('/') && !url.path_and_query().contains('?')
 }
 
 fn parse_literal_location(text: &str) -> Result<Location, SkipReason> {
@@ -203,17 +211,7 @@ fn parse_literal_location(text: &str) -> Result<Location, SkipReason> {
     {
         return Err(SkipReason::InvalidUrl);
     }
-    let has_fragment_route =
-        is_directory(&url) && path.split_once('#').is_some_and(|(_, fragment)| is_item_route(fragment));
-    Ok(Location { url, has_host_wildcard: false, has_path_wildcard, has_fragment_route, literal_url: None })
-}
-
-/// Returns whether `fragment` is a route with an identifier or parameter, as `/form/7` is. A single word, as in
-/// `/login`, is a view of the application itself, and phishing pages receive the victim's address in this place.
-fn is_item_route(fragment: &str) -> bool {
-    let is_word_byte = |byte: u8| byte.is_ascii_lowercase() || matches!(byte, b'-' | b'_');
-    let has_structure = !fragment.contains('@') && contains_any(fragment.trim_end_matches('='), b"/!?=");
-    (fragment.starts_with(['/', '!']) || has_structure) && !fragment.trim_matches(['/', '!']).bytes().all(is_word_byte)
+    Ok(Location { url, has_host_wildcard: false, has_path_wildcard, literal_url: None })
 }
 
 /// Returns the registrable domain of `url`, or its host if it has none.
@@ -229,12 +227,25 @@ pub(crate) fn has_known_suffix(url: &CanonicalUrl) -> bool {
 
 /// Returns whether an entry for `url` would list every site under a public suffix.
 pub(crate) fn covers_public_suffix(url: &CanonicalUrl) -> bool {
-    if url.has_ip_host() || url.path_and_query() != "/" || has_address_label(url.host()) {
+    if url.has_ip_host() || !url.is_whole_host() {
         return false;
     }
     // Testing a subdomain also finds the parent of a wildcard rule: `kawasaki.jp` for `*.kawasaki.jp`.
-    let subdomain = ["_.", url.host()].concat();
-    psl::suffix(subdomain.as_bytes()).is_some_and(|suffix| suffix.as_bytes().len() >= url.host().len())
+    let (host, subdomain) = (url.host(), ["_.", url.host()].concat());
+    psl::suffix(subdomain.as_bytes()).is_some_and(|suffix| match suffix.as_bytes().len().cmp(&host.len()) {
+        Ordering::Less => false,
+        Ordering::Equal => suffix.typ() != Some(psl::Type::Private) || !is_tenant(host),
+        Ordering::Greater => true,
+    })
+}
+
+/// Returns whether the private suffix `host` is one customer's site: `name.eth.limo` under the rule `*.eth.limo`.
+fn is_tenant(host: &str) -> bool {
+    let Some((_, parent)) = host.split_once('.') else { return false };
+    let sibling = ["_.", parent].concat();
+    let has_wildcard_rule = psl::suffix_str(&sibling) == Some(&sibling);
+    has_wildcard_rule
+        && (has_address_label(host) || !REGION_WILDCARD_DOMAINS.iter().any(|domain| host.ends_with(domain)))
 }
 
 /// Returns whether the first label of `host` ends in an IPv4 address. `ec2-192-0-2-1.compute-1.amazonaws.com` is one

@@ -2,11 +2,13 @@
 
 use std::fmt;
 use std::path::PathBuf;
+use std::time::SystemTime;
 
 use blindlist_table::Change;
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
-use crate::{FeedFormat, ParentTags};
+use crate::error::quote_names;
+use crate::{Ending, FeedFormat, ParentTags};
 
 /// What the content of a file shows about a truncation.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -40,11 +42,46 @@ pub struct UnterminatedLine {
     pub exclusive_hash: Option<[u8; 32]>,
 }
 
+/// A host or URL that a file exempts from its own wider entries, with an `@@` rule or an allow array.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Exception {
+    /// The hash of `expression`.
+    pub hash: [u8; 32],
+    /// The canonical expression.
+    pub expression: Box<str>,
+}
+
+/// The columns or JSON keys of a table. `Display` gives one line.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ColumnReport {
+    /// The known feed whose settings apply.
+    pub preset: Option<String>,
+    /// The columns that decide what is listed, or supply a record's fields.
+    pub used: Vec<String>,
+    /// The other columns.
+    pub ignored: Vec<String>,
+}
+
+impl fmt::Display for ColumnReport {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        if let Some(preset) = &self.preset {
+            write!(formatter, "preset {preset}; ")?;
+        }
+        write!(formatter, "columns used: {}; ignored: {}", quote_names(&self.used), quote_names(&self.ignored))
+    }
+}
+
 /// An accepted import.
 pub struct Import {
     /// One change per hash, in ascending hash order. Of several entries with one hash, the highest
     /// [`get_specificity`](crate::get_specificity) wins, except that an entry with `op` overrides all earlier ones.
     pub changes: Vec<Change>,
+    /// The canonical expression of the change at the same index.
+    pub expressions: Vec<Box<str>>,
+    /// The exceptions that only entries of their own file cover, in ascending hash order. None has the hash of a change.
+    pub exceptions: Vec<Exception>,
+    /// The earliest time after [`now`](crate::ImportOptions::now) at which an indicator starts or ceases to be valid.
+    pub next_change_time: Option<SystemTime>,
     /// The entries that one of [`searched_expressions`](crate::ImportOptions::searched_expressions) covers, cancelled
     /// ones included.
     pub covered_expressions: Vec<String>,
@@ -79,6 +116,12 @@ pub struct FileSummary {
     pub entry_count: u64,
     /// Number of skipped entries.
     pub skipped_count: u64,
+    /// `None` for a list without columns.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub columns: Option<ColumnReport>,
+    /// What the end of the file shows about a truncation.
+    #[serde(skip)]
+    pub ending: Ending,
     /// The last valid entry, even if another line cancels it.
     #[serde(skip)]
     pub last_entry: Option<LastEntry>,
@@ -156,7 +199,9 @@ pub enum SkipReason {
     #[error("`*` is supported only as a leading `*.` or a trailing `/*`")]
     UnsupportedWildcard,
     /// The wildcard has no effect, because no lookup tries so long a suffix or prefix. The entry itself is imported.
-    #[error("only the exact host or directory is listed: `*` covers nothing below six labels or four directories")]
+    #[error(
+        "only the exact host or directory is listed: an entry of six labels or four directories covers nothing below it"
+    )]
     WildcardTooDeep,
     /// A line of a plain list may be a URL and further columns. The whole line is imported as one URL.
     #[error(
@@ -164,14 +209,14 @@ pub enum SkipReason {
          ` #`, or quote the URL or state `format = \"plain\"` if it is one"
     )]
     PossibleColumns,
-    /// No lookup includes a fragment, so the entry would cover every other page of the host or directory.
-    #[error("the URL names its page after `#`, which no lookup includes; remove that part to list every page")]
-    FragmentRoute,
+    /// An Adblock rule has `*` within its path or query. The URL with that literal character is imported.
+    #[error("only the URL with a literal `*` is listed, and no other URL that the pattern matches")]
+    LiteralWildcard,
     /// An Adblock pattern, narrowed rule or element-hiding rule.
     #[error("Adblock rule does not block every navigation to one host or URL")]
     UnsupportedRule,
-    /// An Adblock `@@` or `$badfilter` rule.
-    #[error("Adblock exception; it cancels this file's rules for the same host or URL, but no wider rule")]
+    /// An Adblock `@@` or `$badfilter` rule, or an element of an allow array.
+    #[error("exception; it lists nothing, and exempts its host or URL from this file's equal and wider entries")]
     Exception,
     /// A file hash, an e-mail address or another indicator that a browser does not open.
     #[error("indicator type is not a URL, host name or IP address, and no `row_filter` names it")]
@@ -241,7 +286,7 @@ impl SkipReason {
             | ErrorResponse | InvalidJson | MissingUrl | TooManyFields | InvalidOperation | InvalidThreatType => true,
             UrlTooLong | LocalName | AddressRange | UnsupportedWildcard | UnsupportedRule | Exception
             | UnsupportedIndicator | NotAThreat | PublicSuffix | EmptyUrl | AboveHeader | DetailTooLong
-            | WildcardTooDeep | RowFilter | UrlPart | ConflictingRows | PossibleColumns | FragmentRoute => false,
+            | WildcardTooDeep | RowFilter | UrlPart | ConflictingRows | PossibleColumns | LiteralWildcard => false,
         }
     }
 }

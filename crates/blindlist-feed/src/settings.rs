@@ -7,7 +7,7 @@ use blindlist_table::ThreatType;
 use serde::{Deserialize, Serialize};
 
 /// The settings of one feed. Known formats need none.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Deserialize, clap::Args)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, clap::Args)]
 #[serde(default, deny_unknown_fields)]
 #[command(about = None, long_about = None)]
 pub struct FeedSettings {
@@ -60,7 +60,7 @@ pub enum FeedFormat {
 }
 
 /// The name of a column or JSON key, or the number of a column from 1.
-#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(from = "NameOrNumber")]
 pub struct ColumnName(String);
 
@@ -107,8 +107,8 @@ impl ColumnName {
 }
 
 /// A condition of [`FeedSettings::row_filter`].
-#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
-#[serde(try_from = "String")]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(try_from = "String", into = "String")]
 pub struct RowCondition {
     pub(crate) column: ColumnName,
     pub(crate) is_negated: bool,
@@ -141,6 +141,12 @@ impl FromStr for RowCondition {
         let values =
             values.split(',').map(|value| value.trim().chars().flat_map(char::to_lowercase).collect()).collect();
         Ok(Self { column, is_negated: name.ends_with('!'), values })
+    }
+}
+
+impl From<RowCondition> for String {
+    fn from(RowCondition { column, is_negated, values }: RowCondition) -> Self {
+        format!("{}{}{}", column.0, if is_negated { "!=" } else { "=" }, values.join(","))
     }
 }
 

@@ -23,19 +23,22 @@ pub(crate) enum NoAuthority {
     Unrecognized,
 }
 
-/// The components of a URL without its fragment, still percent-encoded.
+/// The components of a URL, still percent-encoded.
 pub(crate) struct Components<'a> {
     pub scheme: Option<&'a [u8]>,
     pub user_information: Option<&'a [u8]>,
     pub host: &'a [u8],
     pub port: Option<&'a [u8]>,
     pub path_and_query: &'a [u8],
+    /// The text after the first `#`.
+    pub fragment: &'a [u8],
 }
 
 impl<'a> Components<'a> {
     pub fn split(url: &'a [u8]) -> Result<Self, NoAuthority> {
         // `contains` compares a word at a time, and most URLs have no fragment.
-        let url = if url.contains(&b'#') { split_before(url, |byte| byte == b'#').0 } else { url };
+        let (url, fragment) = if url.contains(&b'#') { split_before(url, |byte| byte == b'#') } else { (url, &[][..]) };
+        let fragment = fragment.get(1..).unwrap_or_default();
         let (scheme, remainder) = split_scheme(url)?;
         let (authority, path_and_query) = split_before(remainder, is_authority_terminator);
         let (user_information, host_and_port) = match authority.iter().rposition(|&byte| byte == b'@') {
@@ -44,7 +47,7 @@ impl<'a> Components<'a> {
         };
         let is_bare_address = scheme.is_none() && is_ipv6_address(authority);
         let (host, port) = if is_bare_address { (authority, None) } else { split_port(host_and_port) };
-        Ok(Self { scheme, user_information, host, port, path_and_query })
+        Ok(Self { scheme, user_information, host, port, path_and_query, fragment })
     }
 }
 

@@ -1,7 +1,8 @@
 //! URL canonicalisation and expressions, following Safe Browsing v4 ("URLs and Hashing").
 //!
 //! A URL is split into components the way a browser splits it, and only then percent-decoded, so the canonical host is
-//! always the host that a browser would open.
+//! always the host that a browser would open. Beyond those rules, the fragment of a host or directory is part of its
+//! entry expression, so that an entry for one route of a shared application does not list the others.
 //!
 //! ```
 //! use blindlist_url::CanonicalUrl;
@@ -16,6 +17,7 @@
 
 mod components;
 mod coverage;
+mod fragment;
 mod host;
 mod path;
 mod percent;
@@ -34,11 +36,15 @@ pub use target::{CheckTarget, UrlDefect};
 /// Maximum input length in bytes. Chromium opens no longer URL, so padding cannot hide a link from a check.
 pub const MAX_URL_BYTES: usize = 2 * 1024 * 1024;
 
-/// Maximum number of expressions of a URL whose path has the same structure after decoding: 5 hosts times 6 paths.
+/// Maximum number of expressions of a URL without a fragment, whose path has the same structure after decoding:
+/// 5 hosts times 6 paths.
 pub const MAX_EXPRESSION_COUNT: usize = MAX_SUFFIX_LABEL_COUNT * (MAX_DIRECTORY_DEPTH + 3);
 
 /// Maximum number of further expressions if decoding restructures the path: 5 hosts times 4 paths as they are requested.
 pub const MAX_EXTRA_EXPRESSION_COUNT: usize = MAX_SUFFIX_LABEL_COUNT * (MAX_DIRECTORY_DEPTH + 1);
+
+/// Maximum number of further expressions of a directory with a fragment: 5 hosts times 6 prefixes of the fragment.
+pub const MAX_FRAGMENT_EXPRESSION_COUNT: usize = MAX_SUFFIX_LABEL_COUNT * (fragment::MAX_SEGMENT_DEPTH + 2);
 
 const MAX_SUFFIX_LABEL_COUNT: usize = 5;
 const DEFAULT_SCHEME: &[u8] = b"http";
@@ -63,8 +69,10 @@ pub struct CanonicalUrl {
     text: String,
     host_start: usize,
     path_start: usize,
-    /// Offset of the `?`, or the length of `text` if there is no query.
+    /// Offset of the `?`, or `query_end` if there is no query.
     path_end: usize,
+    /// Offset of the `#`, or the length of `text` if it has no fragment. Only a directory keeps its fragment.
+    query_end: usize,
     host_kind: HostKind,
     /// See [`PathLayout::requested_paths`].
     requested_paths: Vec<String>,
@@ -97,12 +105,40 @@ impl CanonicalUrl {
         let path_start = text.len();
         let PathLayout { path_end, requested_paths, requested_directory } =
             path::append_path_and_query(&mut text, components.path_and_query);
-        Some(Self { text, host_start, path_start, path_end, host_kind, requested_paths, requested_directory })
+        let query_end = text.len();
+        if !components.fragment.is_empty() && text[..path_end].ends_with('/') {
+            fragment::append_fragment(&mut text, components.fragment);
+        }
+        Some(Self {
+            text,
+            host_start,
+            path_start,
+            path_end,
+            query_end,
+            host_kind,
+            requested_paths,
+            requested_directory,
+        })
     }
 
-    /// Returns the canonical form, scheme included.
+    /// Returns the canonical form, with the scheme and without the fragment.
     pub fn as_str(&self) -> &str {
-        &self.text
+        &self.text[..self.query_end]
+    }
+
+    /// Returns the length in bytes of the canonical form and the fragment.
+    pub fn get_size(&self) -> usize {
+        self.text.len()
+    }
+
+    /// Returns whether the entry of this URL is a host or a directory, which covers other paths.
+    pub fn is_directory(&self) -> bool {
+        self.path_end == self.text.len() && self.text.ends_with('/')
+    }
+
+    /// Returns whether the entry of this URL is its whole host.
+    pub fn is_whole_host(&self) -> bool {
+        self.path_start + 1 == self.text.len()
     }
 
     /// Returns the canonical host. An IPv6 address is in brackets.
@@ -112,7 +148,7 @@ impl CanonicalUrl {
 
     /// Returns the path, which starts with `/`, followed by the query if there is one.
     pub fn path_and_query(&self) -> &str {
-        &self.text[self.path_start..]
+        &self.text[self.path_start..self.query_end]
     }
 
     /// Returns whether the host is an IPv4 or IPv6 address.
@@ -127,13 +163,13 @@ impl CanonicalUrl {
 
     /// Returns whether the path is a directory that is among the path prefixes of the URLs below it.
     pub fn covers_subpaths(&self) -> bool {
-        let path = self.path_and_query();
-        self.path_end == self.text.len() && path.ends_with('/') && path.matches('/').count() <= MAX_DIRECTORY_DEPTH + 1
+        self.is_directory() && self.path_and_query().matches('/').count() <= MAX_DIRECTORY_DEPTH + 1
     }
 
     /// Returns the most specific expression without allocating.
     pub fn as_entry_expression(&self) -> &str {
-        &self.text[self.host_start..]
+        let has_query = self.path_end < self.query_end;
+        &self.text[self.host_start..if has_query { self.query_end } else { self.text.len() }]
     }
 
     /// Returns the most specific expression, which is the one that a list entry for this URL stores.
@@ -141,21 +177,34 @@ impl CanonicalUrl {
         self.as_entry_expression().to_owned()
     }
 
-    /// Returns the distinct expressions, by descending host length. For each host the canonical path is first, and the
-    /// others follow by descending length. The URL is listed if any of them is a list entry.
+    /// Returns the distinct expressions, by descending host length. For each host the entry's path is first, and
+    /// the others follow by descending length. The URL is listed if any of them is a list entry.
     pub fn get_expressions(&self) -> Vec<String> {
-        let (hosts, paths) = (self.get_host_suffixes(), self.get_path_prefixes());
+        let (hosts, paths) = (self.get_host_suffixes(), self.get_paths_with_fragments());
         let mut expressions = Vec::with_capacity(hosts.len() * paths.len());
         for host in hosts {
-            expressions.extend(paths.iter().map(|path| [host, path].concat()));
+            expressions.extend(paths.iter().map(|&(path, fragment)| [host, path, fragment].concat()));
         }
         expressions
     }
 
     /// Returns the element at `index` of [`get_expressions`](Self::get_expressions) without building the others.
     pub fn get_expression(&self, index: usize) -> Option<String> {
-        let paths = self.get_path_prefixes();
-        Some([*self.get_host_suffixes().get(index / paths.len())?, paths[index % paths.len()]].concat())
+        let paths = self.get_paths_with_fragments();
+        let (path, fragment) = paths[index % paths.len()];
+        Some([*self.get_host_suffixes().get(index / paths.len())?, path, fragment].concat())
+    }
+
+    /// A query does not separate a directory from its fragment: `/?from=mail#/login` is the page `/#/login`.
+    fn get_paths_with_fragments(&self) -> Vec<(&str, &str)> {
+        let mut paths: Vec<_> = self.get_path_prefixes().into_iter().map(|path| (path, "")).collect();
+        if self.query_end < self.text.len() {
+            let (directory, index) =
+                (&self.text[self.path_start..self.path_end], usize::from(self.path_end < self.query_end));
+            let fragments = fragment::list_prefixes(&self.text[self.query_end..]);
+            paths.splice(index..index, fragments.into_iter().map(|fragment| (directory, fragment)));
+        }
+        paths
     }
 
     fn get_host_suffixes(&self) -> Vec<&str> {

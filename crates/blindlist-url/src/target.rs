@@ -67,7 +67,7 @@ fn find_text_defect(text: &[u8]) -> Option<UrlDefect> {
 }
 
 fn find_component_defect(components: &Components, url: &CanonicalUrl) -> Option<UrlDefect> {
-    let &Components { scheme, user_information, host, port, path_and_query } = components;
+    let &Components { scheme, user_information, host, port, path_and_query, .. } = components;
     // `https://a.example,b.example` is two entries, and `https://a.example,b.example/login` is one.
     let allows_commas = || !path_and_query.is_empty() || !split_before(host, |byte| byte == b',').0.contains(&b'.');
     let is_valid_host = url.has_ip_host()

@@ -3,7 +3,8 @@
 use std::collections::BTreeSet;
 
 use blindlist_url::{
-    CanonicalUrl, MAX_EXPRESSION_COUNT, MAX_EXTRA_EXPRESSION_COUNT, MAX_URL_BYTES, UrlError, hash_expression,
+    CanonicalUrl, MAX_EXPRESSION_COUNT, MAX_EXTRA_EXPRESSION_COUNT, MAX_FRAGMENT_EXPRESSION_COUNT, MAX_URL_BYTES,
+    UrlError, hash_expression,
 };
 use proptest::prelude::*;
 use proptest::test_runner::RngSeed;
@@ -128,6 +129,42 @@ fn requested_path_adds_expressions_if_decoding_restructures_it() {
 }
 
 #[test]
+fn fragment_stays_only_in_the_entry_of_a_host_or_directory() {
+    for (url, expected) in [
+        ("https://a.test/#/form/7", "a.test/#/form/7"),
+        ("a.test#!/Form/%37/", "a.test/#!/Form/7"),
+        ("a.test/app/#id=7 é#", "a.test/app/#id=7%20%C3%A9%23"),
+        ("a.test/#/form?to=user@mail.test", "a.test/#/form?to=user@mail.test"),
+        ("a.test/#@user", "a.test/#@user"),
+        ("a.test/page#/form/7", "a.test/page"),
+        ("a.test/?id=1#/form/7", "a.test/?id=1"),
+        ("a.test/#", "a.test/"),
+        ("a.test/#/", "a.test/"),
+        ("a.test/#!/", "a.test/"),
+        ("a.test/#first.last+tag@mail.test", "a.test/"),
+        ("a.test/kit/#email=user%40mail.test", "a.test/kit/"),
+    ] {
+        assert_eq!(parse_url(url).as_entry_expression(), expected);
+    }
+}
+
+#[test]
+fn entry_with_a_fragment_covers_what_follows_a_slash_or_question_mark() {
+    let is_covered = |url| parse_url(url).get_expressions().contains(&"a.test/#/pay/roll".to_owned());
+    for url in
+        ["www.a.test#/pay/roll", "a.test/#/pay/roll/", "a.test/#/pay/roll/2?x=/", "a.test/?from=mail#/pay/roll?x"]
+    {
+        assert!(is_covered(url), "{url}");
+    }
+    for url in ["a.test/", "a.test/#/pay", "a.test/#/pay/rolls", "a.test/app/#/pay/roll", "a.test/%23/pay/roll"] {
+        assert!(!is_covered(url), "{url}");
+    }
+    assert_eq!(parse_url("a.test/#/login").get_expressions(), ["a.test/#/login", "a.test/"]);
+    let expressions = parse_url("a.b.c.d.e.f.test/1/2/3/4/?q#/a/b/c/d/e/f?g").get_expressions();
+    assert_eq!(expressions.len(), MAX_EXPRESSION_COUNT + MAX_FRAGMENT_EXPRESSION_COUNT);
+}
+
+#[test]
 fn wrapper_schemes_yield_the_inner_url() {
     assert_canonical_forms(&[
         ("VIEW-SOURCE:view-source: https://evil.test/a", "https://evil.test/a"),
@@ -167,8 +204,9 @@ proptest! {
             let reparsed = parse_url(url.as_str());
             prop_assert_eq!((reparsed.as_str(), reparsed.host()), (url.as_str(), url.host()));
             prop_assert!(reparsed.get_expressions().iter().all(|expression| url.get_expressions().contains(expression)));
-            // Only an escape in the input adds expressions, and a canonical form has no such escape.
-            prop_assert!(reparsed == url || input.contains(&b'%'), "canonical={}", url.as_str());
+            // Only an escape or a fragment in the input adds expressions, and a canonical form has neither.
+            let has_fragment = url.get_size() > url.as_str().len();
+            prop_assert!(reparsed == url || input.contains(&b'%') || has_fragment, "canonical={}", url.as_str());
             prop_assert!(reparsed.has_ip_host() == url.has_ip_host() && parse_url(reparsed.as_str()) == reparsed);
             prop_assert!(reparsed.get_expressions().len() <= MAX_EXPRESSION_COUNT);
             prop_assert_eq!(parse_url(url.as_entry_expression()).get_entry_expression(), url.get_entry_expression());

@@ -5,7 +5,9 @@ use std::io::Write;
 
 use blindlist_audit::{AuditOptions, Capture, Report, render_plot};
 use blindlist_feed::{ImportMode, ImportOptions, import_readers};
-use blindlist_url::{CanonicalUrl, CheckTarget, MAX_EXPRESSION_COUNT, MAX_EXTRA_EXPRESSION_COUNT};
+use blindlist_url::{
+    CanonicalUrl, CheckTarget, MAX_EXPRESSION_COUNT, MAX_EXTRA_EXPRESSION_COUNT, MAX_FRAGMENT_EXPRESSION_COUNT,
+};
 use etherparse::PacketBuilder;
 use flate2::Compression;
 use flate2::write::GzEncoder;
@@ -17,6 +19,7 @@ pub fn create_url_seeds() -> Vec<Vec<u8>> {
     let urls = [
         "https://user:password@a.b.c.d.e.f.example:8443/1/2/../3/./4//5.html?query=%2541#fragment",
         "http://%31%36%38.0x7f.017.9/%25%32%35/%2e%2E/%3F\\a",
+        "https://a.example/app/?from=mail#!/form/7?to=user@mail.example",
         "//[64:ff9b::1.2.3.4]/",
         "bücher.例え。ＥＸＡＭＰＬＥ/é?é",
         " \tftp:\\\\xn--bcher-kva..example.\n/ ",
@@ -32,7 +35,8 @@ pub fn run_url(input: &[u8]) -> bool {
     assert_eq!(reparsed.as_ref().map(CanonicalUrl::as_str), Ok(text), "canonicalisation is not idempotent");
     let expressions = url.get_expressions();
     let extra_count = if input.contains(&b'%') { MAX_EXTRA_EXPRESSION_COUNT } else { 0 };
-    assert!(expressions.len() <= MAX_EXPRESSION_COUNT + extra_count);
+    let fragment_count = if input.contains(&b'#') { MAX_FRAGMENT_EXPRESSION_COUNT } else { 0 };
+    assert!(expressions.len() <= MAX_EXPRESSION_COUNT + extra_count + fragment_count);
     assert!(reparsed.is_ok_and(|reparsed| reparsed.get_expressions().len() <= MAX_EXPRESSION_COUNT));
     assert_eq!(expressions[0], url.as_entry_expression());
     for index in 0..=expressions.len() {
@@ -64,6 +68,11 @@ pub fn run_feed(input: &[u8]) -> bool {
         let options = ImportOptions { max_file_bytes: 1 << 20, ..ImportOptions::new(mode, MAX_FEED_RECORDS) };
         let import = import_readers([("feed", input)], &options, &|_| {}).map_err(|error| error.to_string())?;
         assert!(import.changes.is_sorted_by(|left, right| left.hash() < right.hash()));
+        let hashes = import.expressions.iter().map(|expression| blindlist_url::hash_expression(expression));
+        assert!(hashes.eq(import.changes.iter().map(|change| change.hash())));
+        for exception in &import.exceptions {
+            assert!(import.changes.iter().all(|change| change.hash() != exception.hash));
+        }
         assert!(import.changes.len() as u64 <= 2 * MAX_FEED_RECORDS);
         assert_eq!(import.changes.len() as u64 + import.duplicate_count, import.files[0].entry_count);
         assert!(import.skipped.len() as u64 <= import.skipped_count);

@@ -157,7 +157,7 @@ impl Check {
     }
 
     pub(super) fn get_weight(&self) -> usize {
-        1 + self.url.as_ref().map_or(0, |url| url.as_str().len() / BYTES_PER_WEIGHT)
+        1 + self.url.as_ref().map_or(0, |url| url.get_size() / BYTES_PER_WEIGHT)
     }
 
     pub(super) fn record_answer(&mut self, hash: &Hash, answer: &Answer) {

@@ -2,12 +2,11 @@
 //!
 //! A rule is listed if it starts with `||` (or `|https://` and has a path) and has no options, or `$important`, or
 //! `$all` or `$document` with any other request types. Bare names are listed too, except below an `[Adblock]` header,
-//! where they are substring patterns. An `@@` or `$badfilter` rule cancels its file's rules for the same host or URL;
-//! `$important` yields only to `$important`. An exception below a listed host has no effect, because the table has no
-//! negative records.
+//! where they are substring patterns. An `@@` or `$badfilter` rule cancels its file's rules for the same host or URL,
+//! and an `@@` rule is also an exception to the wider ones. `$important` yields only to `$important`.
 
 use crate::entry::EntryBuffer;
-use crate::location::{contains_any, has_prefix, parse_location};
+use crate::location::{contains_any, has_prefix, parse_location, parse_url};
 use crate::{Location, SkipReason};
 
 /// Options that apply a rule to navigations.
@@ -39,6 +38,8 @@ const REQUEST_TYPE_OPTIONS: [&str; 17] = [
 struct RuleOptions {
     is_important: bool,
     is_badfilter: bool,
+    /// The sites of `domain=~a|~b`, on which the rule does not apply.
+    excluded_domains: Vec<String>,
 }
 
 /// Tracks the blocks from `!#if false` to `!#else` or `!#endif`. Rules for any real platform count as enabled.
@@ -89,15 +90,34 @@ pub(super) fn parse_rule(line: &str, buffer: &mut EntryBuffer) -> Result<(), Ski
         Some((pattern, options)) => (pattern, parse_options(options)?),
         None => (rule, RuleOptions::default()),
     };
-    let location = if is_exception { parse_exception_pattern(pattern) } else { parse_pattern(pattern) }?;
-    match (is_exception, options.is_badfilter) {
-        (true, true) => Err(SkipReason::UnsupportedRule),
-        (false, false) => buffer.add_rule(&location, options.is_important),
-        _ => {
-            buffer.add_exception(&location, options.is_important);
-            Err(SkipReason::Exception)
-        }
+    let locations = if is_exception { parse_exception_pattern(pattern) } else { parse_pattern(pattern) }?;
+    let url = &locations[0].url;
+    let has_literal_wildcard = url.as_entry_expression().contains('*');
+    if options.excluded_domains.iter().any(|domain| is_within(domain, url.host()) || is_within(url.host(), domain))
+        || (is_exception && options.is_badfilter)
+    {
+        return Err(SkipReason::UnsupportedRule);
     }
+    if !is_exception && !options.is_badfilter {
+        let results: Vec<_> =
+            locations.iter().map(|location| buffer.add_rule(location, options.is_important)).collect();
+        results.into_iter().collect::<Result<(), _>>()?;
+        return if has_literal_wildcard { Err(SkipReason::LiteralWildcard) } else { Ok(()) };
+    }
+    let cancel_location = if is_exception { EntryBuffer::add_exception } else { EntryBuffer::cancel_rules };
+    locations.iter().for_each(|location| cancel_location(buffer, location, options.is_important));
+    Err(if has_literal_wildcard { SkipReason::UnsupportedRule } else { SkipReason::Exception })
+}
+
+/// Returns whether `host` is `domain` or a subdomain of it.
+fn is_within(host: &str, domain: &str) -> bool {
+    host.strip_suffix(domain).is_some_and(|labels| labels.is_empty() || labels.ends_with('.'))
+}
+
+/// Parses `~a.example|~b.example`. A site without `~` restricts the rule to requests from that site.
+fn parse_excluded_domains(text: &str) -> Result<Vec<String>, SkipReason> {
+    let parse_domain = |text: &str| Some(parse_url(text.strip_prefix('~')?).ok()?.host().to_owned());
+    text.split('|').map(parse_domain).collect::<Option<_>>().ok_or(SkipReason::UnsupportedRule)
 }
 
 fn parse_options(text: &str) -> Result<RuleOptions, SkipReason> {
@@ -110,14 +130,17 @@ fn parse_options(text: &str) -> Result<RuleOptions, SkipReason> {
             _ if DOCUMENT_OPTIONS.contains(&option) => has_document_type = true,
             _ if REQUEST_TYPE_OPTIONS.contains(&option) => has_other_type = true,
             _ if option == "match-case" || option.starts_with("reason=") => {}
-            _ => return Err(SkipReason::UnsupportedRule),
+            _ => {
+                let domains = ["domain=", "from="].iter().find_map(|name| option.strip_prefix(name));
+                options.excluded_domains = parse_excluded_domains(domains.ok_or(SkipReason::UnsupportedRule)?)?;
+            }
         }
     }
     if has_other_type && !has_document_type { Err(SkipReason::UnsupportedRule) } else { Ok(options) }
 }
 
 /// Accepts any anchor, or none: `@@|host^` excepts only the host itself, but no entry lists its subdomains without it.
-fn parse_exception_pattern(pattern: &str) -> Result<Location, SkipReason> {
+fn parse_exception_pattern(pattern: &str) -> Result<Vec<Location>, SkipReason> {
     let pattern = pattern.trim_start_matches('|');
     let location = ["http://", "https://", "://"].iter().find_map(|scheme| pattern.strip_prefix(scheme));
     match location.unwrap_or(pattern) {
@@ -127,32 +150,45 @@ fn parse_exception_pattern(pattern: &str) -> Result<Location, SkipReason> {
     }
 }
 
-/// Returns the host or URL that an anchored `pattern` names.
-fn parse_pattern(pattern: &str) -> Result<Location, SkipReason> {
+/// Returns the host or URL that an anchored `pattern` names, and then the directory of the same name if it matches too.
+fn parse_pattern(pattern: &str) -> Result<Vec<Location>, SkipReason> {
     let anchored = ["||", "|http://", "|https://"].iter().find_map(|anchor| pattern.strip_prefix(anchor));
     let anchored = anchored.ok_or(SkipReason::UnsupportedRule)?;
-    let location = anchored.trim_end_matches(['^', '|', '*']);
+    let has_host_wildcard = anchored.starts_with("*.");
+    let anchored = anchored.strip_prefix("*.").unwrap_or(anchored);
+    // Lists copy a URL's own `*` into its rule. In `?id=*ID*^` the last one is such a character too.
+    let has_literal_wildcard = anchored.trim_end_matches(['^', '|', '*']).contains('*');
+    let location = anchored.trim_end_matches(if has_literal_wildcard { &['^', '|'][..] } else { &['^', '|', '*'] });
     let terminator = &anchored[location.len()..];
-    let has_host_wildcard = location.starts_with("*.");
-    let location = location.strip_prefix("*.").unwrap_or(location);
     let (host, path) = location.split_at(location.find('/').unwrap_or(location.len()));
     // `||bank.example.` matches `bank.example.lure.test` and not the bank.
-    if contains_any(location, b"*^#") || (host.ends_with('.') && path.is_empty() && !terminator.starts_with('^')) {
+    let is_name_prefix = host.ends_with('.') && path.is_empty() && !terminator.starts_with('^');
+    if contains_any(host, b"*^#") || contains_any(path, b"^") || is_name_prefix {
         return Err(SkipReason::UnsupportedRule);
     }
-    let Location { url, literal_url, .. } = parse_location(location).map_err(|reason| match reason {
-        SkipReason::InvalidUrl | SkipReason::NameWithoutDot => SkipReason::UnsupportedRule,
-        reason => reason,
-    })?;
+    let parse_text = |text: &str| {
+        let escaped = has_literal_wildcard.then(|| text.replace('*', "%2A"));
+        parse_location(escaped.as_deref().unwrap_or(text)).map_err(|reason| match reason {
+            SkipReason::InvalidUrl | SkipReason::NameWithoutDot => SkipReason::UnsupportedRule,
+            reason => reason,
+        })
+    };
+    let page = parse_text(location)?;
+    let url = &page.url;
     // An entry that ends in a slash covers everything below it, and `host/` every port and subdomain.
-    let is_entry_wider = if url.path_and_query() == "/" {
+    let is_entry_wider = if url.is_whole_host() {
         let has_port = host.contains(':') && !host.ends_with(']');
         has_port || !pattern.starts_with("||") || (!path.is_empty() && terminator.starts_with(['^', '|']))
     } else {
-        path.ends_with('/') && terminator.starts_with('|')
+        url.is_directory() && terminator.starts_with('|')
     };
+    if is_entry_wider {
+        return Err(SkipReason::UnsupportedRule);
+    }
+    // `^` and `*` match a `/`, and a pattern without an end anchor matches any continuation.
+    let matches_directory = !url.is_directory() && !contains_any(path, b"?#") && !terminator.starts_with('|');
+    let directory = matches_directory.then(|| parse_text(&format!("{location}/"))).transpose()?;
+    let directory = directory.map(|directory| Location { has_path_wildcard: true, ..directory });
     let has_path_wildcard = path.ends_with('/') && terminator.starts_with('*');
-    (!is_entry_wider)
-        .then_some(Location { url, has_host_wildcard, has_path_wildcard, has_fragment_route: false, literal_url })
-        .ok_or(SkipReason::UnsupportedRule)
+    Ok([Location { has_host_wildcard, has_path_wildcard, ..page }].into_iter().chain(directory).collect())
 }

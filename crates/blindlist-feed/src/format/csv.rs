@@ -151,9 +151,6 @@ fn parse_record(
         }
         cells.push((name.into(), "".into()));
     }
-    layout.add_row(&cells, buffer)?;
-    if let Some(entry) = &mut buffer.last_entry {
-        entry.line += count_newlines(record.as_slice());
-    }
-    Ok(())
+    buffer.extra_line_count = count_newlines(record.as_slice());
+    layout.add_row(&cells, buffer)
 }

@@ -4,8 +4,8 @@ use super::table::{Role, Verdict, has_withdrawing_words, parse_threat_type};
 use super::{adblock, is_comment};
 use crate::entry::{EntryBuffer, Fields};
 use crate::location::{
-    contains_any, has_private_address, is_directory, is_ip_address, is_local_host, list_url_columns, parse_location,
-    parse_url, remove_quotes, trim_padding,
+    contains_any, has_private_address, is_ip_address, is_local_host, list_url_columns, parse_location, parse_url,
+    remove_quotes, trim_padding,
 };
 use crate::{FeedFormat, Location, RefusalReason, SkipReason};
 
@@ -124,7 +124,7 @@ fn parse_labeled_url(line: &str) -> Option<Fields<'_>> {
             && labels().chain([remainder]).all(is_threat)
             && pairs.all(|pair| is_threat(&pair))
             && !has_withdrawing_words(remainder);
-        let is_page = !has_column_delimiter(url) && parse_url(url).is_ok_and(|url| !is_directory(&url));
+        let is_page = !has_column_delimiter(url) && parse_url(url).is_ok_and(|url| !url.is_directory());
         (is_labeled && is_page).then(|| Fields { url, threat_type, ..Fields::default() })
     })
 }

@@ -17,11 +17,57 @@ fn rule_that_blocks_navigations_lists_its_host_or_url() {
         ("||a.test/kit/*$doc", "a.test/kit/"),
         ("||a.test/kit/^$all", "a.test/kit/"),
         ("||a.test/?id=1^$all", "a.test/?id=1"),
-        ("||a.test/$name^$all", "a.test/$name"),
-        ("||192.0.2.1:8080/x^$all", "192.0.2.1/x"),
+        ("||a.test^$all,domain=~b.test|~xa.test", "a.test/"),
         ("|https://a.test/x.exe|", "a.test/x.exe"),
     ] {
         assert_expressions(&import_list(rule), &[expression]);
+    }
+}
+
+#[test]
+fn rule_for_a_path_also_lists_the_directory_of_that_name() {
+    for (rule, page) in [
+        ("||a.test/view/x^$all", "a.test/view/x"),
+        ("||a.test/x", "a.test/x"),
+        ("||a.test/x*", "a.test/x"),
+        ("||a.test/$name^$all", "a.test/$name"),
+        ("||192.0.2.1:8080/x^$all", "192.0.2.1/x"),
+    ] {
+        let import = import_list(rule);
+        assert_expressions(&import, &[page, &format!("{page}/")]);
+        assert_eq!(import.skipped, []);
+    }
+    let import = import_list("||a.test/1/2/3/4^");
+    assert_expressions(&import, &["a.test/1/2/3/4", "a.test/1/2/3/4/"]);
+    assert_eq!(get_skipped_lines(&import), [(1, WildcardTooDeep)]);
+}
+
+#[test]
+fn asterisk_within_a_rule_lists_the_literal_url_and_is_reported() {
+    for expression in ["a.test/?i=*ID*&u=9", "a.test/?i=*ID*", "a.test/web/*/x/"] {
+        let import = import_list(format!("||{expression}^$all"));
+        assert_expressions(&import, &[expression]);
+        assert_eq!(get_skipped_lines(&import), [(1, LiteralWildcard)]);
+    }
+}
+
+#[test]
+fn exception_is_returned_if_only_its_own_file_covers_it() {
+    for (files, expected) in [
+        (&["||a.test^\n@@|www.a.test|\n"][..], &["www.a.test/"][..]),
+        (&["@@||a.test/x^\n||a.test^\n", "b.test\nwww.a.test/y\n"], &["a.test/x", "a.test/x/"]),
+        (&["||a.test^$important\n@@||www.a.test^$important\n"], &["www.a.test/"]),
+        (&["||a.test^$important\n@@||www.a.test^\n"], &[]),
+        (&["||a.test^\n||www.a.test^$badfilter\n"], &[]),
+        (&["||a.test^\n@@||b.test^\n", "b.test/x\n"], &[]),
+        (&["||b.test^\n@@||www.a.test^\n", "a.test\n"], &[]),
+        (&["a.test\n", "||a.test^\n@@||www.a.test^\n"], &[]),
+        (&["||a.test^\n@@||www.a.test^\n", "www.a.test\n"], &[]),
+    ] {
+        let readers = files.iter().map(|file| ("feed", file.as_bytes()));
+        let import = import_readers(readers, &create_options(ImportMode::Replace), &|_| {}).unwrap();
+        let expressions: BTreeSet<_> = import.exceptions.iter().map(|exception| &*exception.expression).collect();
+        assert_eq!(Vec::from_iter(expressions), expected, "files={files:?}");
     }
 }
 
@@ -31,7 +77,9 @@ fn rule_narrower_than_its_entry_is_skipped() {
         "||a.test/^$all",
         "||a.test//^",
         "||a.test/kit/|",
-        "||a.test/#/login^$all",
+        "||a.test^$all,domain=~a.test",
+        "||a.test^$all,domain=~www.a.test",
+        "||a.test^$all,domain=~b.test|c.test",
         "||a.test:8080^",
         "||a.test.$all",
         "||a.test^*/login",
@@ -64,7 +112,7 @@ fn bare_name_is_a_pattern_only_below_a_header() {
 fn exception_cancels_a_rule_in_either_order() {
     for (rule, exception, is_cancelled) in [
         ("||a.test^", "@@||A.test^$document", true),
-        ("||a.test/x^$all", "@@||a.test/x^", true),
+        ("||a.test/x|$all", "@@||a.test/x^", true),
         ("||a.test^$all", "||a.test^$all,badfilter", true),
         ("||a.test^$important", "@@||a.test^$important", true),
         ("||a.test^$important", "@@||a.test^", false),

@@ -1,26 +1,26 @@
 //! What the end of a file shows about a truncation.
 
-use blindlist_feed::Completeness::*;
-
 use super::*;
 
 #[test]
 fn end_marker_or_matching_trailer_proves_completeness() {
     for (content, expected) in [
-        ("a.test\nb.test\n# END 2 entries", Complete),
-        ("a.test\n10.0.0.0/8\n# Number of entries: 2\r\n\r\n", Complete),
-        ("a.test\nb.test\nhttps://c.test/maps/48.1,11.5\n# Number of entries: 3\n", Complete),
-        ("[\"a.test\"]", Complete),
-        ("a.test\nb.test\n", Unknown),
-        ("a.test\nb.test\n# Number of entries: 25\n", Unknown),
-        ("a.test\nb.test\n# Section 2\n", Unknown),
-        ("a.test\nb.test\n# 2\n", Unknown),
+        ("a.test\nb.test\n# END 2 entries", true),
+        ("a.test\n10.0.0.0/8\n# Number of entries: 2\r\n\r\n", true),
+        ("a.test\nb.test\nhttps://c.test/maps/48.1,11.5\n# Number of entries: 3\n", true),
+        ("[\"a.test\"]", true),
+        ("a.test\nb.test\n", false),
+        ("a.test\nb.test\n# Number of entries: 25\n", false),
+        ("a.test\nb.test\n# Section 2\n", false),
+        ("a.test\nb.test\n# 2\n", false),
     ] {
-        let file = &import_list(content).files[0];
-        assert_eq!((file.completeness, file.unterminated_line), (expected, None), "content={content:?}");
+        let ending = &import_list(content).files[0].ending;
+        assert_eq!(ending.has_trailer || ending.is_json_document, expected, "content={content:?}");
+        assert_eq!((ending.ends_with_newline, &ending.unterminated_line), (content.ends_with('\n'), &None));
     }
-    let file = &import_list(compress_gzip(b"a.test")).files[0];
-    assert_eq!((file.completeness, file.unterminated_line.map(|line| line.line)), (Unknown, Some(1)));
+    let ending = &import_list(compress_gzip(b"a.test")).files[0].ending;
+    assert_eq!((ending.has_trailer, ending.unterminated_line.as_ref().map(|line| line.line)), (false, Some(1)));
+    assert_eq!(import_list("{\"url\":\"a.test\"}").files[0].ending.unterminated_line, None);
     assert_eq!(import_list("# END 0 entries\n").changes, []);
     assert!(matches!(get_refusal("# Number of entries: 25\n"), RefusalReason::Empty));
 }
@@ -28,19 +28,30 @@ fn end_marker_or_matching_trailer_proves_completeness() {
 #[test]
 fn exclusive_hash_needs_an_entry_that_no_terminated_line_has() {
     for (files, expected) in [
-        (&["a.test\nb.test"][..], Some("b.test/")),
-        (&["0.0.0.0 a.test b.test"], Some("b.test/")),
-        (&["b.test", "b.test"], Some("b.test/")),
-        (&["b.test", "b.test\n"], None),
-        (&["b.test\nb.test"], None),
-        (&["a.test\nb.test\nhttps:"], None),
-        (&["a.test\n# comm"], None),
+        (&["a.test\nb.test"][..], &["b.test/"][..]),
+        (&["a.test\n0.0.0.0 a.test b.test c.test"], &["b.test/", "c.test/"]),
+        (&["||a.test/x"], &["a.test/x", "a.test/x/"]),
+        (&["||a.test^\n@@||www.a.test"], &["www.a.test/"]),
+        (&["b.test", "b.test"], &["b.test/"]),
+        (&["b.test", "b.test\n"], &[]),
+        (&["b.test\nb.test"], &[]),
+        (&["a.test\nb.test\nhttps:"], &[]),
+        (&["a.test\n# comm"], &[]),
     ] {
         let readers = files.iter().map(|file| ("feed", file.as_bytes()));
         let import = import_readers(readers, &create_options(ImportMode::Replace), &|_| {});
-        let line = import.unwrap().files[0].unterminated_line.unwrap();
-        assert_eq!(line.exclusive_hash, expected.map(hash_expression), "files={files:?}");
+        let line = import.unwrap().files.remove(0).ending.unterminated_line.unwrap();
+        assert!(
+            line.exclusive_hashes.into_iter().eq(expected.iter().map(|text| hash_expression(text))),
+            "files={files:?}"
+        );
     }
+}
+
+#[test]
+fn last_entry_is_one_that_no_line_cancels() {
+    let import = import_list("||a.test^\n||b.test^\n||c.test^\n@@||c.test^\n");
+    assert_eq!(import.files[0].ending.last_entry, Some(hash_expression("b.test/")));
 }
 
 #[test]
@@ -54,14 +65,14 @@ fn known_feed_truncated_at_any_offset_shows_it_and_lists_no_partial_line() {
         let mut terminated_hashes = complete_hashes.clone();
         for length in 0..feed.len() {
             let Ok(import) = import_with_settings(&feed.as_bytes()[..length], "") else { continue };
-            let (file, mut hashes) = (&import.files[0], get_hashes(&import));
-            if file.completeness == Complete || (exports.contains(&feed) && file.completeness != MissingTrailer) {
+            let (ending, mut hashes) = (&import.files[0].ending, get_hashes(&import));
+            if ending.has_trailer || ending.is_json_document || (exports.contains(&feed) && !ending.lacks_trailer) {
                 assert_eq!(hashes, complete_hashes, "length={length} {feed}");
             }
-            match file.unterminated_line {
+            match &ending.unterminated_line {
                 // An exception further down may cancel some of these.
                 None if feed.as_bytes()[length - 1].is_ascii_whitespace() => terminated_hashes.extend(&hashes),
-                line => hashes.retain(|hash| line.is_none_or(|line| line.exclusive_hash != Some(*hash))),
+                line => hashes.retain(|hash| line.iter().all(|line| !line.exclusive_hashes.contains(hash))),
             }
             assert!(hashes.is_subset(&terminated_hashes), "length={length} {feed}");
         }

@@ -51,6 +51,7 @@ fn get_skipped_lines(import: &Import) -> Vec<(u64, SkipReason)> {
 #[track_caller]
 fn assert_expressions(import: &Import, expected: &[&str]) {
     let hashes = get_hashes(import);
+    assert!(import.expressions.iter().map(|text| hash_expression(text)).eq(hashes.iter().copied()));
     for expression in expected {
         assert!(hashes.contains(&hash_expression(expression)), "{expression} is missing; skipped={:?}", import.skipped);
     }

@@ -1,6 +1,6 @@
 //! Lines that have several readings list what their author meant, and nothing wider.
 
-use blindlist_feed::SkipReason::{FragmentRoute, PossibleColumns, PublicSuffix};
+use blindlist_feed::SkipReason::{PossibleColumns, PublicSuffix};
 use blindlist_table::ThreatType;
 use blindlist_url::{CanonicalUrl, hash_expression};
 
@@ -15,23 +15,20 @@ fn is_listed(feed: &str, url: &str) -> bool {
 }
 
 #[test]
-fn route_in_a_fragment_lists_no_host_or_directory() {
-    for url in ["https://a.test/#/form/7", "https://a.test#!/form/7", "hxxps://a[.]test/app/#/form/7"] {
-        let import = import_list(format!("https://b.test/#/login\nhttps://c.test/page#/form/7\n{url}\n"));
-        assert_expressions(&import, &["b.test/", "c.test/page"]);
-        assert_eq!(get_skipped_lines(&import), [(3, FragmentRoute)]);
+fn route_in_a_fragment_lists_only_that_page() {
+    for url in ["https://a.test/#/form/7", "a.test#!/form/7", "a.test/app/#/login", "a.test/#id=7Xk2", "a.test/#F!a1B2"]
+    {
+        for feed in [format!("{url}\n"), format!("id,url\n1,{url}\n"), format!("[\"{url}\"]")] {
+            assert_eq!(import_list(&feed).skipped, [], "{feed}");
+            assert!(
+                is_listed(&feed, url) && !is_listed(&feed, "a.test/") && !is_listed(&feed, "a.test/app/"),
+                "{feed}"
+            );
+        }
     }
-}
-
-#[test]
-fn route_without_a_leading_slash_lists_no_host_but_the_address_of_a_victim_does() {
-    let is_host_listed = |fragment| is_listed(&format!("b.test\nc.test\nhttps://a.test/#{fragment}\n"), "a.test");
-    for fragment in ["form/7", "id=7Xk2", "?id=7Xk2", "F!a1B2c3!k9Z"] {
-        assert!(!is_host_listed(fragment), "{fragment}");
-    }
-    for fragment in ["", "login", "user@mail.test", "email=user@mail.test", "dXNlckBtYWlsLnRlc3Q="] {
-        assert!(is_host_listed(fragment), "{fragment}");
-    }
+    let import =
+        import_list("hxxps://a[.]test/#user@mail.test\nb.test/page#/form/7\ngithub.io/#/x\n||c.test/#/login^$all\n");
+    assert_expressions(&import, &["a.test/", "b.test/page", "github.io/#/x", "c.test/#/login"]);
 }
 
 #[test]
@@ -418,16 +415,12 @@ fn doubtful_clause_after_the_first_thousand_rows_needs_a_row_filter() {
 }
 
 #[test]
-fn machine_below_a_wildcard_suffix_is_listed() {
-    let import = import_list("ec2-192-0-2-1.compute-1.amazonaws.com\neu-west-1.compute.amazonaws.com\nb.test\n");
-    assert_expressions(&import, &["ec2-192-0-2-1.compute-1.amazonaws.com/", "b.test/"]);
-    assert_eq!(get_skipped_lines(&import), [(2, PublicSuffix)]);
-}
-
-#[test]
-#[should_panic(expected = "the shared host is listed")]
-fn known_issue_308_route_of_one_word_on_a_shared_host() {
-    assert!(!is_listed("https://shared.test/#/login\n", "shared.test/about"), "the shared host is listed");
+fn site_below_a_wildcard_suffix_is_listed() {
+    let import = import_list(
+        "ec2-192-0-2-1.compute-1.amazonaws.com\nsample-0.localto.net\neu-west-1.compute.amazonaws.com\nco.ck\ngithub.io\n",
+    );
+    assert_expressions(&import, &["ec2-192-0-2-1.compute-1.amazonaws.com/", "sample-0.localto.net/"]);
+    assert_eq!(get_skipped_lines(&import), [3, 4, 5].map(|line| (line, PublicSuffix)));
 }
 
 #[test]
@@ -442,12 +435,6 @@ fn refusal_shows_an_unknown_header_that_is_a_comment_or_has_too_few_fields() {
         .map(|header| get_refusal(format!("{header}\nhttps://a.test/x\tBetrug\t1\nb.test\tBetrug\t2\n")).to_string());
     let count = messages.iter().filter(|message| !message.contains(r#"["Adresse", "#)).count();
     assert!(count == 0, "{count} refusals lack the names of the header");
-}
-
-#[test]
-#[should_panic(expected = "the excepted page is listed")]
-fn known_issue_314_exception_below_a_listed_host() {
-    assert!(!is_listed("||a.test^\n@@||a.test/page\n", "a.test/page"), "the excepted page is listed");
 }
 
 #[test]

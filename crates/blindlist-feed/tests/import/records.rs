@@ -250,7 +250,7 @@ proptest! {
         for feed in [
             format!("https://a.test{path} ; like bank.test"),
             format!("hxxp://a[.]test{path}"),
-            format!("||a.test{path}^$all"),
+            format!("||a.test{path}{}$all", if path.ends_with('/') { '^' } else { '|' }),
             format!("\"path\", \"host\"\n\"{path}\", \"a.test\"\n"),
             format!("domain;url\na.test;http://a.test{path}\n"),
             format!("type,indicator\nURL,a.test{path}\n"),

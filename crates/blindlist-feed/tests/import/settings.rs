@@ -1,6 +1,6 @@
 //! Settings override what import would decide.
 
-use blindlist_feed::{Completeness, FeedSettings};
+use blindlist_feed::FeedSettings;
 
 use super::*;
 
@@ -86,7 +86,10 @@ fn column_with_true_and_false_values_needs_a_row_filter_whatever_its_name() {
 
 #[test]
 fn stated_format_needs_no_trailer() {
-    for (settings, expected) in [("", Completeness::MissingTrailer), ("format = 'plain'", Completeness::Unknown)] {
-        assert_eq!(import_with_settings("# DstIP\n192.0.2.1\n", settings).unwrap().files[0].completeness, expected);
+    for (settings, expected) in [("", true), ("format = 'plain'", false)] {
+        assert_eq!(
+            import_with_settings("# DstIP\n192.0.2.1\n", settings).unwrap().files[0].ending.lacks_trailer,
+            expected
+        );
     }
 }
