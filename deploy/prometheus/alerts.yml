@@ -222,7 +222,7 @@ groups:
         expr: count(blindlist_list_records > 0.9 * blindlist_max_records)
         labels: {severity: warning, kind: cause}
         annotations:
-          summary: The list is near max_records. Prepare the next generation.
+          summary: The list is near max_records. Resize the list.
       - alert: BlindlistFeedFault
         expr: blindlist_feed_fault == 1
         for: 6m
@@ -303,7 +303,7 @@ groups:
         labels: {severity: critical, kind: impact}
         annotations:
           summary: >-
-            Lookups stop within 10 minutes. Run `systemctl start blindlist-g1@{{ $labels.store }}` (g1 is the generation) on the
+            Lookups stop within 10 minutes. Run `systemctl start blindlist-g1@{{ $labels.store }}` (g1 is the site) on the
             host of that store. An empty data directory suffices.
       - alert: BlindlistLaneBacklog
         expr: blindlist_lane_backlog_bytes > 0

@@ -11,10 +11,11 @@ set_filter_directory www || fail_harness "cannot set filter_directory"
 run_sections "Sign the first version" "Start the servers" || fail_harness "generation 1 is not ready"
 sleep 2
 snapshots=(www/*.snapshot)
-run_sections 'Raise `max_records`' Plan "Create the sites"
+run_sections "Replace the deployment" Plan "Create the sites"
 if $is_control; then set_filter_directory www-2; else set_filter_directory www; fi
-status_timeout=20 run_sections "Seed the generation" "Start the servers"
+status_timeout=20 run_sections "Import the list" "Start the servers"
 is_party_ready publisher && publish_url second.example >/dev/null
+site=g1 start_nodes publisher
 site=g1 run_sections "Start an agent"
 # A signal before the subshell has become the agent would run this script's exit trap there.
 wait_until 30 test -S user/agent.sock || fail_harness "the agent has not started"

@@ -6,8 +6,8 @@ run_sections "Set up the shell" Plan "Create the sites" "Sign the first version"
 run_in_next_generation() { eval "$(print_block "$1" | sed -e "s/g2/g$number/g; s/generation=2/generation=$number/")" &>>commands.log; }
 # print_answer: creates generation $number, and prints a new agent's answer for listed-7.example as the last line.
 print_answer() {
-    run_in_next_generation 'Raise `max_records`'
-    run_sections Plan "Create the sites" && run_in_next_generation "Seed the generation" &&
+    run_in_next_generation "Replace the deployment"
+    run_sections Plan "Create the sites" && run_in_next_generation "Import the list" &&
         run_sections "Start the servers" "Start an agent" && wait_until 60 has_status listed-8.example listed ||
         fail_harness "generation $number does not answer"
     check_url listed-7.example | tee answer.json

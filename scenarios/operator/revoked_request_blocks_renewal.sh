@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # KEY2 (bug 1822): until a revoked host has new keys, `init sign` fails for that host, but renews the other nodes.
-# Trigger: a-store-1 has rotated its key once, and `init revoke --key` names its present key. With --pending, host a-1 has a
-# pending rotation in generation 2, and is revoked with the site of generation 1. Control: no rotation.
+# Trigger: a-store-1 has rotated its key once, and `init revoke --key` names its present key.
+# With --pending, host a-1 has a pending rotation, and is revoked. Control: no rotation.
 # variant: --pending
 source "$(dirname "$0")/common.sh"
 # start_replicas: starts only the stores and the publisher, which distribute key statements.
@@ -14,9 +14,8 @@ start_replicas() {
 has_readiness() { [[ $(site=$1 get_node_report a-store-1 2>/dev/null | jq .is_ready) == "$2" ]]; }
 run_sections "Set up the shell" Plan "Create the sites" "Sign the first version" && start_replicas || fail_harness "g1 is not ready"
 if [[ " $* " == *" --pending "* ]]; then
-    run_sections 'Raise `max_records`' Plan "Create the sites" "Seed the generation" && start_replicas || fail_harness "g2 is not ready"
-    $is_control || blindlist init push --dir a/g2 --rotate --host a-1 &>>commands.log || fail_harness "the rotation has failed"
-    site=g1 page=$BLINDLIST_SRC/docs/keys.md run_sections "A stolen key" || fail_harness "the revocation has failed"
+    $is_control || blindlist init push --dir a/g1 --rotate --host a-1 &>>commands.log || fail_harness "the rotation has failed"
+    page=$BLINDLIST_SRC/docs/keys.md run_sections "A stolen key" || fail_harness "the revocation has failed"
 else
     $is_control || { blindlist init push --dir a/g1 --rotate a-store-1 && sleep 1 && sign_offline a && update_parties; } &>>commands.log ||
         fail_harness "the rotation has failed"

@@ -3,7 +3,7 @@
 # Generation 2 is restored twice from its first seed file, and gets another entry after each restore.
 # Trigger: the publisher's clock was an hour ahead while `init seed` ran, and is correct afterwards. Control: it was correct.
 source "$(dirname "$0")/common.sh"
-run_sections "Set up the shell" Plan "Create the sites" 'Raise `max_records`' Plan "Create the sites" || fail_harness "no site g2"
+run_sections "Set up the shell" Plan "Create the sites" "Replace the deployment" Plan "Create the sites" || fail_harness "no site g2"
 if ${is_repeated_seed:-false}; then
     print_list | on_host publisher blindlist init seed --dir g2 --list - >/dev/null 2>>commands.log || fail_harness "init seed has failed"
     erase_data publisher &>>commands.log

@@ -1,15 +1,15 @@
 #!/usr/bin/env bash
 # COM5, PUB13: `init seed` refuses a feed state that belongs to another version than its export.
-# Trigger: "Seed the generation" was interrupted after `export`. The second run fails because g2/feed-state exists, and
+# Trigger: "Import the list" was interrupted after `export`. The second run fails because g2/feed-state exists, and
 # empties export.jsonl, so the operator exports the records again. An `allow` was saved in between.
 source "$(dirname "$0")/common.sh"
 deploy_all
-run_sections 'Raise `max_records`' Plan "Create the sites"
+run_sections "Replace the deployment" Plan "Create the sites"
 site=g1 run_publisher_command export --feed-state g2/feed-state >export.jsonl || fail_harness "export failed"
-site=g1 run_publisher_command allow listed-5.example 2>&1 | grep -E '"removed":1|generation 1 has saved the change' ||
+site=g1 run_publisher_command allow listed-5.example 2>&1 | grep '"removed":1' ||
     fail_harness "allow failed"
 ! $is_control || rm publisher/g2/feed-state
-if ! run_sections "Seed the generation"; then
+if ! run_sections "Import the list"; then
     $is_control && fail_harness "the block failed without the trigger"
     wc -c export.jsonl
     site=g1 run_publisher_command export >export.jsonl

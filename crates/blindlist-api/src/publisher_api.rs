@@ -8,7 +8,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use blindlist_sources::{
-    BlockedEntries, EntryCounts, Exclusion, FeedsReport, FileEnding, ParentIndex, RollbackState, SourceError,
+    BlockedEntries, EntryCounts, FeedsReport, FileEnding, ParentIndex, RollbackState, SourceError,
 };
 pub use blindlist_sources::{PublishReport, SizeOverrides};
 use blindlist_table::{Change, Record, ThreatType};
@@ -87,16 +87,6 @@ pub struct GuardInput {
     pub size_overrides: Option<SizeOverrides>,
     /// Whether the list holds only recent entries, so that its size varies.
     pub rolling_window: bool,
-    /// See [`ManualOptions::is_forwarded`](blindlist_sources::ManualOptions::is_forwarded).
-    #[serde(skip_serializing_if = "std::ops::Not::not")]
-    pub is_forwarded: bool,
-    /// See [`ManualOptions::has_different_feeds`](blindlist_sources::ManualOptions::has_different_feeds).
-    #[serde(skip_serializing_if = "std::ops::Not::not")]
-    pub has_different_feeds: bool,
-    /// How many of the first changes only name the
-    /// [`ManualOptions::restored_hashes`](blindlist_sources::ManualOptions::restored_hashes).
-    #[serde(skip_serializing_if = "Option::is_none")]
-    pub restored_count: Option<usize>,
     /// How each file of the changes ends.
     pub files: Vec<FileEnding>,
 }
@@ -110,19 +100,8 @@ pub enum Command {
     Allow { urls: Vec<String>, dry_run: bool },
     /// Lets the feeds list URLs again.
     Disallow { urls: Vec<String>, dry_run: bool },
-    /// Adopts the result of a [`Command::Disallow`] of the previous generation. Completes with a [`PublishReport`] and
-    /// whether a decision has ended.
-    LimitExclusions { limits: Vec<Exclusion>, dry_run: bool },
-    /// Imports the changed feeds now. Completes with the [`FeedDigests`](blindlist_sources::FeedDigests).
-    PollFeeds,
     /// Accepts the present file of a feed, or its absence.
-    AcceptFeed {
-        feed: String,
-        dry_run: bool,
-        /// Whether the previous generation has removed the feed. The opposite effect is refused.
-        #[serde(skip_serializing_if = "Option::is_none")]
-        is_removal: Option<bool>,
-    },
+    AcceptFeed { feed: String, dry_run: bool },
     /// Lists a held entry.
     AcceptEntry { url: String, dry_run: bool },
     /// Ends the effects of rollbacks and replacements, and removes unattributed entries.
@@ -132,11 +111,6 @@ pub enum Command {
         #[serde(skip_serializing_if = "Option::is_none")]
         size_overrides: Option<SizeOverrides>,
     },
-    /// Saves that the next generation on this host must get every change. Completes with the export token, a number
-    /// that changes with each confirmed change and each start of the publisher.
-    StartForwarding,
-    /// Undoes that for a generation whose site has been removed.
-    EndForwarding { dry_run: bool },
     /// Completes with the allowlisted expressions.
     GetAllowlist,
     /// Completes with a [`SourcesStatus`].

@@ -58,45 +58,9 @@ pub(super) struct KeyLedger<'a> {
 }
 
 impl Site {
-    /// Returns the keys that are valid at `unix_seconds` by the site's copy of the ledger.
-    pub(super) fn read_valid_keys(&self, unix_seconds: u64) -> Result<Vec<DelegatedKey>, ApiError> {
-        let file = self.read_ledger_file()?;
-        let is_valid =
-            |entry: &&DelegatedKey| unix_seconds <= entry.not_after && !file.is_revoked(&entry.verifying_key);
-        Ok(file.delegated_keys.iter().filter(is_valid).cloned().collect())
-    }
-
     /// Returns whether the site's copy of the ledger revokes `verifying_key`.
     pub(super) fn is_revoked_in_ledger(&self, verifying_key: &PublicKey) -> Result<bool, ApiError> {
         Ok(self.read_ledger_file()?.is_revoked(verifying_key))
-    }
-
-    /// Adds the revocations in the ledger of `other`, of which a statement has only a part, to the site's copy.
-    ///
-    /// Fails if a host's revocation is new to this site, and has missed the key that the site has delegated there.
-    pub(super) fn adopt_ledger_revocations(&self, other: &Self) -> Result<(), ApiError> {
-        let (mut file, other_file) = (self.read_ledger_file()?, other.read_ledger_file()?);
-        let previous = (file.revoked_keys.len(), file.revocation_serials.clone());
-        file.revoked_keys.extend(&other_file.revoked_keys);
-        let plan = self.read_plan()?;
-        let missed_keys = file.collect_missed_keys(&other_file, &plan);
-        for (node, host) in plan.iter_nodes().filter(|&(node, _)| self.get_delegation_file(node).exists()) {
-            let key = self.read_delegated_key(node)?;
-            // The host may have moved since the signature.
-            let is_selected = other_file.has_later_revocation(&file, host, Some(plan.get_host_ip(node)));
-            if missed_keys.contains(&key) || is_selected && !file.is_revoked(&key) {
-                return Err(ApiError::InvalidRequest(format!(
-                    "the revocation of host {host} has missed the key of {node} in generation {}; revoke the host with \
-                     the --dir of that generation too",
-                    plan.spec.generation.number
-                )));
-            }
-        }
-        merge_serials(&mut file.revocation_serials, other_file.revocation_serials);
-        if (file.revoked_keys.len(), file.revocation_serials.clone()) == previous {
-            return Ok(());
-        }
-        replace_toml(&self.get_file("key-ledger"), &file)
     }
 
     /// Returns the site's keys that are not revoked, on the hosts whose revocation only `root_file` has.
@@ -226,16 +190,6 @@ impl<'a> KeyLedger<'a> {
             }
         }
         Ok(ledger)
-    }
-
-    /// Adds the keys that `other` has for the generation of `other_plan`, in its order, and its revocations.
-    pub fn adopt_keys(&mut self, other: KeyLedger, other_plan: &SitePlan) {
-        let is_selected = |entry: &DelegatedKey| entry.generation == other_plan.spec.generation.number;
-        let own_entries = Vec::from_iter(self.file.delegated_keys.extract_if(.., |entry| is_selected(entry)));
-        let entries = other.file.delegated_keys.into_iter().filter(is_selected).chain(own_entries);
-        entries.for_each(|entry| self.add_entry(entry));
-        self.file.revoked_keys.extend(other.file.revoked_keys);
-        self.revoke_missed_keys(other.missed_keys);
     }
 
     pub fn add_delegation(&mut self, plan: &SitePlan, delegation: &Delegation) {

@@ -9,7 +9,7 @@ use blindlist_protocol::{Delegation, Directory, KeyStatement, NodeId, Party, Pub
 use blindlist_runtime::OsRandom;
 use serde::de::DeserializeOwned;
 
-use super::key_ledger::{DelegatedKey, KeyLedger};
+use super::key_ledger::KeyLedger;
 use super::node_keys::KeyRequest;
 use super::{RootKey, Site, SitePlan};
 use crate::config::{create_invalid_file_error, get_key_statement_file, read_toml};
@@ -62,19 +62,12 @@ impl Site {
                 keys.insert(read_toml::<KeyRequest>(&path)?.verifying_key);
             }
         }
-        let hosts = self.select_hosts(key, plan, &mut ledger, hosts)?;
-        let is_repeated = keys.iter().all(|key| ledger.is_revoked(key) && !ledger.missed_keys.contains(key));
-        let is_elsewhere =
-            |entry: &&DelegatedKey| entry.generation != plan.spec.generation.number && hosts.contains_key(entry);
-        if let Some(entry) = ledger.iter_valid_keys(unix_seconds).find(is_elsewhere).filter(|_| is_repeated) {
-            return Err(ApiError::InvalidRequest(format!(
-                "this site's keys of host {} are revoked already, and its valid keys of generation {} may be those of a \
-                 new machine; revoke them only if they are lost too, with the --dir of that generation",
-                entry.host, entry.generation
-            )));
-        }
+        let mut hosts = hosts;
+        let former_names = ledger.list_former_host_names(&hosts);
+        hosts.extend(former_names.into_iter().filter(|name| !plan.file.hosts.contains_key(name)));
         let selected = ledger.iter_keys().filter(|entry| {
-            entry.generation == plan.spec.generation.number && nodes.contains(&entry.node) || hosts.contains_key(entry)
+            entry.generation == plan.spec.generation.number && nodes.contains(&entry.node)
+                || hosts.contains(&entry.host)
         });
         let (valid, expired): (Vec<_>, Vec<_>) = selected.cloned().partition(|entry| unix_seconds <= entry.not_after);
         keys.extend(valid.iter().map(|entry| entry.verifying_key));
@@ -92,14 +85,9 @@ impl Site {
         if !nodes.is_empty() && ledger.statement.get_serial() == previous_serial {
             ledger.statement.revoke_key(&SecretKey::generate(&mut OsRandom).derive_verifying_key());
         }
-        ledger.record_revocation(plan, &nodes, &hosts.names);
+        ledger.record_revocation(plan, &nodes, &hosts);
         ledger.save_files(&key.root_key)?;
-        hosts.site_error.map_or(Ok(keys), |error| {
-            Err(ApiError::InvalidRequest(format!(
-                "the host may keep keys of another generation, whose site is unreadable: {error}\n\
-                 Its known keys are revoked. Push this site, repair that one, and revoke the host with its --dir too."
-            )))
-        })
+        Ok(keys)
     }
 
     /// Writes a new root key to `secret_path`, and makes it the successor of `key`.

@@ -1,4 +1,4 @@
-//! A site directory: one party's configuration for one generation of a real deployment.
+//! A site directory: one party's configuration of a real deployment.
 //!
 //! Unlike a cluster directory it holds no key of another party. `docs/operations.md` describes the files and the order
 //! in which the parties create and exchange them.
@@ -6,10 +6,7 @@
 mod addresses;
 mod configure;
 mod creation;
-mod export_token;
-mod host_selection;
 mod inventory;
-mod key_forwarding;
 mod key_ledger;
 mod key_statements;
 mod node_keys;
@@ -17,7 +14,6 @@ mod receiver;
 mod remote;
 mod root;
 mod seeding;
-mod successor;
 
 use std::collections::BTreeMap;
 use std::net::IpAddr;
@@ -29,14 +25,12 @@ use serde::{Deserialize, Serialize};
 
 pub use self::addresses::SitePlan;
 pub use self::creation::SiteOptions;
-pub use self::export_token::{UNKNOWN_EXPORT_TOKEN, fetch_export_token, start_forwarding};
 pub use self::key_statements::Revocation;
 pub use self::node_keys::KeyMode;
 pub use self::receiver::receive_request;
 pub use self::remote::NodeKeyState;
 pub use self::root::RootKey;
-pub use self::seeding::SeedOutcome;
-pub use self::successor::{Successor, has_first_version};
+pub use self::seeding::{SeedOutcome, has_first_version};
 use crate::config::{
     PublisherSection, WorkerSection, create_invalid_file_error, override_worker_layout, read_key_statements, read_toml,
 };

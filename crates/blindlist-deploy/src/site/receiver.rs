@@ -10,11 +10,13 @@ use blindlist_api::error::wrap_file_error;
 use blindlist_api::local_socket::read_message;
 use blindlist_api::management::fetch_status;
 use blindlist_protocol::{Delegation, KeyStatement, NodeId, Signed};
+use blindlist_runtime::FileDisk;
+use blindlist_server::read_stored_statements;
 use serde_json::{Value, json};
 
 use super::remote::{HostRequest, HostUpdate, NodeKeyState};
 use super::{KeyMode, Site, SiteFile};
-use crate::config::{create_invalid_file_error, read_toml};
+use crate::config::{NodeFile, create_invalid_file_error, read_toml};
 use crate::durable_file::{PUBLIC_MODE, SECRET_MODE, update_file};
 use crate::map_in_parallel;
 
@@ -68,8 +70,7 @@ fn apply_update(
 }
 
 impl Site {
-    /// Refuses the files of another party, which a mistaken host name would send, and those of another generation
-    /// with the same number.
+    /// Refuses the files of another party, which a mistaken host name would send, and those of another deployment.
     fn check_identity(&self, update: &HostUpdate) -> Result<(), ApiError> {
         let read_tables = |path: &str| {
             let texts =
@@ -86,8 +87,8 @@ impl Site {
         }
         match read_tables("public/trust.toml") {
             [present @ Some(_), received] if present != received => Err(ApiError::InvalidRequest(format!(
-                "{directory} belongs to a generation whose trust.toml the pushed site does not have; a further \
-                 generation needs its own number, from `plan --generation`"
+                "{directory} belongs to a deployment whose trust.toml the pushed site does not have; a further \
+                 deployment on this host needs its own number, from `plan --generation`"
             ))),
             _ => Ok(()),
         }
@@ -101,10 +102,28 @@ impl Site {
         let path = Self::new("".as_ref()).get_key_statement_file(party);
         let received = match update.files.get(&path).map(|text| toml::from_str::<Signed<KeyStatement>>(text)) {
             Some(signed) => signed.map_err(|error| create_invalid_file_error(&path, error))?.get_unverified().clone(),
-            None if update.nodes.is_empty() => return Ok(()),
             None => KeyStatement::new(party, present.first_root),
         };
         self.check_key_statement(&received, &update.nodes)
+    }
+
+    /// On a host, fails unless `received` extends the party's statement in the site and in the data of `nodes`.
+    fn check_key_statement(&self, received: &KeyStatement, nodes: &[NodeId]) -> Result<(), ApiError> {
+        let open_disk = |&node: &NodeId| {
+            FileDisk::open_unlocked(NodeFile::read(&self.get_config_path(node)).ok()?.data_directory).ok()
+        };
+        let stored = Vec::from_iter(nodes.iter().filter_map(open_disk).flat_map(|disk| read_stored_statements(&disk)));
+        let stored = stored.iter().filter_map(|signed| signed.verify_chain(&received.first_root).ok());
+        // A stored statement with other rotations may be that of a root's thief, which only a pushed one can replace.
+        let stored = stored.filter(|statement| statement.rotations == received.rotations);
+        match stored.chain([&self.read_key_statement(received.party)?]).find(|present| !received.extends(present)) {
+            Some(present) => Err(ApiError::InvalidRequest(format!(
+                "the pushed key statement lacks changes of the host's, which has serial {}; run `init sign`, which \
+                 adds those that the root key's ledger has",
+                present.get_serial()
+            ))),
+            None => Ok(()),
+        }
     }
 
     fn update_keys(&self, node: NodeId, mode: KeyMode, unix_seconds: u64) -> Result<NodeKeyState, ApiError> {

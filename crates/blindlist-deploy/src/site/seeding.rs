@@ -125,6 +125,12 @@ impl Site {
     }
 }
 
+/// Returns whether the `data_directory` of a store or publisher has a seed file or any version.
+pub fn has_first_version(data_directory: &Path) -> io::Result<bool> {
+    let files = list_version_files(&FileDisk::open_unlocked(data_directory)?)?;
+    Ok(!files.is_empty() || data_directory.join(SEED_FILE_NAME).exists())
+}
+
 fn receive_file(input: &mut impl Read, size: u64, path: &Path) -> io::Result<()> {
     match io::copy(input, &mut OpenOptions::new().write(true).create_new(true).mode(SEED_FILE_MODE).open(path)?)? {
         actual if actual == size => Ok(()),

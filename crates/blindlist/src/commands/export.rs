@@ -10,7 +10,6 @@ use anyhow::{Context, Result, ensure};
 use blindlist_api::local_socket::write_message;
 use blindlist_deploy::config::{NodeFile, read_toml};
 use blindlist_deploy::durable_file::{PUBLIC_MODE, replace_file};
-use blindlist_deploy::site::{Successor, UNKNOWN_EXPORT_TOKEN, fetch_export_token, start_forwarding};
 use blindlist_deploy::{StoreDirectories, confirm_newest_version};
 use blindlist_protocol::{Operator, Trust};
 use blindlist_runtime::read_clock;
@@ -84,26 +83,6 @@ const SEED_FILE_PREFIX: &[u8] = b"blindlist seed ";
 
 pub fn run(arguments: Arguments) -> Result<ExitCode> {
     let stores = arguments.stores.open_stores()?;
-    let config_path = arguments.stores.config.as_ref().filter(|_| arguments.feed_state.is_some());
-    let successor = match config_path.zip(arguments.feed_state.as_ref()) {
-        Some((path, feed_state_path)) => Successor::find(path, stores.trust.generation().number, feed_state_path)?,
-        None => None,
-    };
-    let mut token = None;
-    if let (Some(path), Some(successor)) = (config_path, &successor) {
-        successor.mark_export()?;
-        match start_forwarding(path).context("the publisher has not recorded the next generation") {
-            // A generation that can save no version must stay exportable. Its publisher records the marker later.
-            Err(error) if arguments.version.is_some() => print_progress(format_args!("warning: {error:#}")),
-            result => token = result.context("the export could lack later changes; repeat it, or pass --version")?,
-        }
-        token = match arguments.version {
-            // A store cannot show that its export is still current, so that gets a token which no publisher has.
-            None => Some(token.unwrap_or(UNKNOWN_EXPORT_TOKEN)),
-            // `init seed` would not get the token from a publisher whose version the stores cannot confirm.
-            Some(_) => token.filter(|&token| fetch_export_token(path) == Some(token)),
-        };
-    }
     let number = match (arguments.version, &arguments.stores.config) {
         (None, Some(path)) => Some(confirm_newest_version(&NodeFile::read(path)?, &stores)?),
         (number, _) => number,
@@ -118,11 +97,7 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
         None => {
             let contents = stores.read_contents(number)?;
             if let Some(path) = &arguments.feed_state {
-                let digest =
-                    write_feed_state(path, &contents).with_context(|| format!("cannot write {}", path.display()))?;
-                if let Some(successor) = &successor {
-                    successor.record_export_digest(digest, token)?;
-                }
+                write_feed_state(path, &contents).with_context(|| format!("cannot write {}", path.display()))?;
             }
             print_records(&contents.table)?;
             contents.version.manifest().clone()

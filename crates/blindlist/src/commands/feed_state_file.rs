@@ -28,15 +28,10 @@ impl RecordSummary {
         self.digest.iter_mut().zip(digest.0).for_each(|(byte, other)| *byte ^= other);
         self.record_count += 1;
     }
-
-    /// Identifies the export of these records with the metadata of `metadata_digest`.
-    pub fn compute_export_digest(self, metadata_digest: [u8; 32]) -> Digest {
-        Digest::compute(&encode(&(self.record_count, self.digest, metadata_digest)))
-    }
 }
 
-/// Replaces nothing but an earlier feed state file. Returns the export's digest.
-pub fn write_feed_state(path: &Path, contents: &SavedContents) -> Result<Digest> {
+/// Replaces nothing but an earlier feed state file.
+pub fn write_feed_state(path: &Path, contents: &SavedContents) -> Result<()> {
     ensure!(
         !path.exists() || path.is_file() && fs::read(path)?.starts_with(HEADER_PREFIX),
         "it exists and is not a feed state file"
@@ -47,8 +42,7 @@ pub fn write_feed_state(path: &Path, contents: &SavedContents) -> Result<Digest>
     });
     let (record_count, digest) = (summary.record_count.to_le_bytes(), metadata.compute_digest());
     let bytes = [HEADER_PREFIX, b"2\n", &record_count, &summary.digest, &digest, &metadata.encode()].concat();
-    replace_file(path, &bytes, PUBLIC_MODE)?;
-    Ok(summary.compute_export_digest(digest))
+    Ok(replace_file(path, &bytes, PUBLIC_MODE)?)
 }
 
 /// Returns the encoded metadata in the file `path`, if it was exported together with the records of `actual`.

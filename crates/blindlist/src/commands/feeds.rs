@@ -51,11 +51,6 @@ pub enum Command {
         #[command(flatten)]
         size: SizeArguments,
     },
-    /// Confirm changes without the next generation, once that is retired and its site is removed
-    EndForwarding {
-        #[command(flatten)]
-        write: WriteArguments,
-    },
 }
 
 pub fn run(command: Command) -> Result<ExitCode> {
@@ -72,7 +67,7 @@ pub fn run(command: Command) -> Result<ExitCode> {
             results.iter().try_for_each(|sources| if json { print_json(sources) } else { print_sources(sources) })
         }
         Command::Accept { write, feed } => {
-            write.run_command(|dry_run| publisher_api::Command::AcceptFeed { feed, dry_run, is_removal: None })
+            write.run_command(|dry_run| publisher_api::Command::AcceptFeed { feed, dry_run })
         }
         Command::AcceptEntry { write, url } => {
             write.run_command(|dry_run| publisher_api::Command::AcceptEntry { url, dry_run })
@@ -82,9 +77,6 @@ pub fn run(command: Command) -> Result<ExitCode> {
             accept_size: None,
             size_overrides: size.get_overrides(),
         }),
-        Command::EndForwarding { write } => {
-            write.run_command(|dry_run| publisher_api::Command::EndForwarding { dry_run })
-        }
     }?;
     Ok(ExitCode::SUCCESS)
 }

@@ -143,9 +143,6 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
         accept_size: false,
         size_overrides: arguments.size.get_overrides(),
         rolling_window: options.settings.rolling_window,
-        is_forwarded: false,
-        has_different_feeds: false,
-        restored_count: None,
         files,
     };
     let mode = if arguments.update { ManualMode::Update } else { ManualMode::Replace };

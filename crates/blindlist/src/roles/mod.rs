@@ -3,10 +3,8 @@
 // The link thread may run at real-time priority, where a channel's spinning starves the thread that it waits for.
 #![deny(clippy::disallowed_methods)]
 
-mod forwarding;
 mod health;
 mod metrics;
-mod next_generation;
 mod operator;
 mod publisher;
 mod publisher_requests;

@@ -9,13 +9,10 @@ use blindlist_deploy::config::NodeFile;
 use blindlist_deploy::reports::RoleReport;
 use blindlist_feed::{ImportMode, ImportOptions};
 use blindlist_protocol::{FileId, NodeConfig, NodeSecret, Role};
-use blindlist_runtime::{
-    FileDisk, Now, OsRandom, Priority, Random, ThreadExecutor, lock, lower_thread_priority, read_clock,
-};
+use blindlist_runtime::{FileDisk, Now, Priority, ThreadExecutor, lock, lower_thread_priority, read_clock};
 use blindlist_server::{KeyStatus, Publisher, PublisherStatus};
 use blindlist_sources::{FeedDirectory, FeedWatcher, ListEditor, list_exempt_hashes};
 
-use super::forwarding::RequestForwarder;
 use super::health::check_requirements;
 use super::publisher_requests::RequestHandler;
 use super::submitter::Submitter;
@@ -80,24 +77,8 @@ pub fn run_publisher(arguments: NodeArguments) -> Result<()> {
     // An update may delete every record and add as many.
     let max_change_count = 2 * generation.max_records;
     let uploads = UploadLimit::new(MAX_UPLOADS);
-    let forwarder = Arc::new(RequestForwarder {
-        config_path: process.config_path.clone(),
-        generation: generation.number,
-        editor: editor.clone(),
-        watcher: Arc::clone(&watcher),
-        last_request: Mutex::default(),
-        export_token: Mutex::new(OsRandom.next_u64()),
-    });
-    let polled_forwarder = Arc::clone(&forwarder);
-    spawn_thread("successor-watcher", move || polled_forwarder.watch_successor(interval))?;
-    let handler = RequestHandler {
-        uploads,
-        forwarder,
-        editor,
-        watcher: Arc::clone(&watcher),
-        has_feed_directory,
-        max_change_count,
-    };
+    let handler =
+        RequestHandler { uploads, editor, watcher: Arc::clone(&watcher), has_feed_directory, max_change_count };
     serve_local_api(&section.api_socket, MAX_CONNECTIONS, move |connection| handler.serve_connection(connection))?;
     process.run(publisher, between_steps, move |status| RoleReport::Publisher { status, sources: watcher.get_report() })
 }

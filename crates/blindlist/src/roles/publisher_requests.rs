@@ -21,13 +21,10 @@ use serde_json::{Value, json};
 
 use blindlist_service::{LocalConnection, UploadLimit};
 
-use super::forwarding::RequestForwarder;
-
 const READ_TIMEOUT: Duration = Duration::from_secs(60);
 
 pub(super) struct RequestHandler {
     pub uploads: UploadLimit,
-    pub forwarder: Arc<RequestForwarder>,
     pub editor: ListEditor,
     pub watcher: Arc<FeedWatcher>,
     pub has_feed_directory: bool,
@@ -45,12 +42,10 @@ impl RequestHandler {
         let request = read_request(&mut BufReader::new(self.uploads.create_reader(connection)), self.max_change_count);
         let _guard = connection.begin_request();
         let result = match request {
-            Ok(request) => self.forwarder.run_request(request, context.clone(), |request| match request {
-                Request::Publish(header, changes, state, parent_index) => {
-                    self.publish_changes(header, changes, state, parent_index, context)
-                }
-                Request::Command(command) => self.run_command(command, context),
-            }),
+            Ok(Request::Publish(header, changes, state, parent_index)) => {
+                self.publish_changes(header, changes, state, parent_index, context)
+            }
+            Ok(Request::Command(command)) => self.run_command(command, context),
             Err(error) => Err(Failure::Refused(format!("invalid request: {error}"))),
         };
         let response = match result {
@@ -64,7 +59,7 @@ impl RequestHandler {
     fn publish_changes(
         &self,
         header: RequestHeader,
-        mut changes: Vec<Change>,
+        changes: Vec<Change>,
         rollback_state: Option<RollbackState>,
         parent_index: ParentIndex,
         context: EditContext,
@@ -75,10 +70,6 @@ impl RequestHandler {
             RequestHeader { rollback: true, .. } => ManualMode::Rollback,
         };
         let guard = header.guard.unwrap_or_default();
-        let restored_count = guard.restored_count.unwrap_or(0);
-        if restored_count > changes.len() {
-            return Err(Failure::Refused(format!("restored_count is {restored_count}, which exceeds change_count")));
-        }
         let options = ManualOptions {
             mode,
             rollback_state: rollback_state.map(Arc::new),
@@ -87,9 +78,9 @@ impl RequestHandler {
             has_feed_directory: self.has_feed_directory,
             size_overrides: select_overrides(guard.accept_size, guard.size_overrides),
             is_rolling_window: guard.rolling_window,
-            is_forwarded: guard.is_forwarded,
-            has_different_feeds: guard.has_different_feeds,
-            restored_hashes: changes.drain(..restored_count).map(|change| change.hash()).collect(),
+            is_forwarded: false,
+            has_different_feeds: false,
+            restored_hashes: Default::default(),
             files: guard.files,
         };
         let context = EditContext { dry_run: header.dry_run, ..context };
@@ -107,7 +98,7 @@ impl RequestHandler {
                 let (report, not_listed) =
                     self.editor.edit_list(create_context(dry_run), move |sources| sources.allow_urls(&urls))?;
                 self.watcher.refresh_held_entries();
-                // A `Failure` would keep the saved change from the next generation.
+                // The change is saved, so a failed search is no `Failure`.
                 let entries = self.watcher.find_narrower_entries(&arguments, dry_run);
                 let search_error = entries.as_ref().err().map(Failure::to_string);
                 json!(AllowResult { report, not_listed, still_listed: entries.unwrap_or_default(), search_error })
@@ -115,25 +106,16 @@ impl RequestHandler {
             Command::Disallow { urls, dry_run } => {
                 json!(self.edit_list(create_context(dry_run), move |sources| sources.disallow_urls(&urls))?)
             }
-            Command::LimitExclusions { limits, dry_run } => {
-                let result =
-                    self.editor.edit_list(create_context(dry_run), move |sources| sources.limit_exclusions(&limits))?;
-                self.watcher.refresh_held_entries();
-                json!(result)
-            }
-            Command::PollFeeds => json!(self.watcher.poll_feed_digests()?),
             Command::AcceptEntry { url, dry_run } => {
                 json!(self.edit_list(create_context(dry_run), move |sources| sources.accept_entry(&url))?)
             }
-            Command::AcceptFeed { feed, dry_run, is_removal } => {
-                json!(self.watcher.accept_feed(&feed, is_removal, create_context(dry_run))?)
+            Command::AcceptFeed { feed, dry_run } => {
+                json!(self.watcher.accept_feed(&feed, None, create_context(dry_run))?)
             }
             Command::Reset { dry_run, accept_size, size_overrides } => {
                 let overrides = select_overrides(accept_size == Some(true), size_overrides);
                 json!(self.watcher.reset_list(create_context(dry_run), overrides)?)
             }
-            Command::StartForwarding => json!(self.forwarder.start_forwarding(create_context(false))?),
-            Command::EndForwarding { dry_run } => json!(self.forwarder.end_forwarding(create_context(dry_run))?),
             Command::GetAllowlist => json!(self.editor.query_list(|sources| Ok(sources.list_allowlist()))?),
             Command::GetStatus => {
                 let report = self.watcher.read_report()?;

@@ -8,7 +8,7 @@ use serde_json::{Value, json};
 
 use crate::harness::wait_until;
 use crate::load::run_under_load;
-use crate::rehearsal::{Rehearsal, SMALL_PLAN, get_commands};
+use crate::rehearsal::{Rehearsal, get_commands};
 
 const SITES: [&str; 3] = ["publisher/g1", "a/g1", "b/g1"];
 const PUBLISHER_CONFIG: &str = "--config publisher/g1/nodes/publisher-0/config.toml";
@@ -133,9 +133,8 @@ fn fleet_serves_clients_with_the_first_file_after_every_root_is_retired() {
 }
 
 #[test]
-fn commands_refuse_unsafe_steps_and_the_next_generation_pins_the_newest_roots() {
+fn commands_refuse_unsafe_steps_of_a_root_rotation() {
     let rehearsal = Rehearsal::configure("");
-    let first_roots = rehearsal.read_client_config().trust.roots;
     let run = |step: &str, key: &str| {
         rehearsal.run_script(&format!("blindlist init {step} --dir a/g1 --root-key a/offline/{key}.toml"))
     };
@@ -152,14 +151,5 @@ fn commands_refuse_unsafe_steps_and_the_next_generation_pins_the_newest_roots() 
     rehearsal.run_script("sign_offline a; send_files a a-{keys,directory}.toml").expect_exit_code(0);
     rehearsal.run_sections(&["Retire the previous root"]);
     run_for_all_parties(&rehearsal, "Replace a root");
-
-    let script = [get_commands("Raise `max_records`"), SMALL_PLAN, get_commands("Create the sites")].concat();
-    rehearsal.run_script(&(script + "cp publisher/{g2,g1}/public/client.toml")).expect_exit_code(0);
-    let config = rehearsal.read_client_config();
-    let statements = config.create_trust().unwrap().list_key_statements();
-    assert_eq!(statements.len(), 3);
-    for statement in statements.iter().map(|signed| signed.get_unverified()) {
-        let pinned_roots = [&first_roots, &config.trust.roots].map(|roots| *roots.get_key(statement.party));
-        assert_eq!(pinned_roots, [statement.first_root, statement.get_newest_root()]);
-    }
+    assert_eq!(rehearsal.read_client_config().create_trust().unwrap().list_key_statements().len(), 3);
 }

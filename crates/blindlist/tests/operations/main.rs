@@ -1,7 +1,6 @@
 //! Runs `docs/operations.md` and checks `docs/metrics.md`, with real processes on loopback.
 
 mod deployment;
-mod generations;
 #[allow(dead_code, reason = "the command line tests use the rest")]
 #[path = "../cli/harness.rs"]
 mod harness;
@@ -10,6 +9,7 @@ mod keys;
 mod load;
 mod metrics;
 mod rehearsal;
+mod replacement;
 mod restore;
 mod revocation;
 mod rolling_restart;

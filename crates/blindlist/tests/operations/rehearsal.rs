@@ -18,7 +18,7 @@ use crate::harness::{Outcome, create_command, reserve_cpus, run_command, wait_un
 use crate::load::Additions;
 
 const MANUAL: &str = concat!(include_str!("../../../../docs/operations.md"), include_str!("../../../../docs/keys.md"));
-/// Two generations, each with up to two cells.
+/// Two deployments, each with up to two cells.
 const PORT_COUNT: usize = 80;
 /// Replaces the manual's `plan` by one of profile `small`, whose short tick keeps the tests quick.
 pub const SMALL_PLAN: &str = include_str!("small_plan.sh");

@@ -1,9 +1,9 @@
-//! The commands of a backup, a restore and a new generation either have their effect or fail.
+//! The commands of a backup and a restore either have their effect or fail.
 
 use blindlist_protocol::get_restore_prefix;
 
 use crate::harness::wait_until;
-use crate::rehearsal::{Rehearsal, SMALL_PLAN, get_commands};
+use crate::rehearsal::{Rehearsal, get_commands};
 
 const PUBLISHER: &str = "--config publisher/g1/nodes/publisher-0/config.toml";
 const ERASE_DATA: &str = "for party in publisher a b; do erase_data $party; done";
@@ -82,48 +82,4 @@ fn export_of_the_newest_version_needs_the_confirmation_of_a_running_node() {
     let script = "cd a/g1/nodes/a-store-1; sed s,a-store-1/data,a-store-0/data, config.toml >behind.toml
                   blindlist export --config behind.toml";
     rehearsal.run_script(script).expect_error("the stores have saved version");
-}
-
-#[test]
-fn second_generation_needs_its_own_number_and_ports_and_a_whole_export() {
-    let rehearsal = Rehearsal::start("");
-    let run_script =
-        |parts: &[&str]| rehearsal.run_script(&[&[get_commands("Raise `max_records`")], parts].concat().concat());
-    let read_first_generation = || rehearsal.read_files("/g1/*.toml");
-    let expected = read_first_generation();
-    run_script(&["generation=1; exec >&2\n", SMALL_PLAN, get_commands("Create the sites")])
-        .expect_error("needs its own number");
-    assert!(read_first_generation() == expected);
-
-    run_script(&["rm -r publisher/g2"]).expect_exit_code(0);
-    run_script(&["port=$PORT\n", SMALL_PLAN, get_commands("Create the sites")]).expect_exit_code(0);
-    rehearsal.run_script("blindlist status --dir a/g2").expect_exit_code(1);
-
-    let seed = get_commands("Seed the generation");
-    for edit in ["head -n 100", "sed '1s/\"detail\":\"/&edited/'"] {
-        run_script(&[&seed.replace("<export.jsonl", &format!("< <({edit} export.jsonl)"))])
-            .expect_error("are not the 5000");
-    }
-    let outcome = run_script(&[seed]).expect_exit_code(0);
-    assert!(outcome.stderr.matches("with 5000 records").count() == 2, "{outcome:?}");
-    run_script(&[seed]).expect_error("already has a seed file");
-    assert!(rehearsal.get_path("publisher/g2/public/first.seed").metadata().unwrap().len() > 0);
-}
-
-#[test]
-fn change_after_the_export_is_confirmed_only_once_both_generations_have_it() {
-    let rehearsal = Rehearsal::start("");
-    let run_script = |script: &str| rehearsal.run_script(&[get_commands("Raise `max_records`"), script].concat());
-    let publish = |host: &str| rehearsal.run_script(&format!("blindlist publish {PUBLISHER} --update <(echo {host})"));
-    run_script(&[SMALL_PLAN, get_commands("Create the sites")].concat()).expect_exit_code(0);
-    publish("before.example").expect_exit_code(0);
-    run_script(get_commands("Seed the generation")).expect_exit_code(0);
-    publish("after.example").expect_error("but the next one has not");
-    run_script(get_commands("Start the servers")).expect_exit_code(0);
-    publish("after.example").expect_exit_code(0);
-    rehearsal.run_script(&format!("blindlist allow {PUBLISHER} listed-7.example")).expect_exit_code(0);
-    let [expected, actual] = ["g1", "g2"].map(|site| {
-        rehearsal.run_script(&format!("blindlist export {}", PUBLISHER.replace("g1", site))).expect_exit_code(0).stdout
-    });
-    assert!(actual == expected && actual.lines().count() == 5001);
 }

@@ -6,7 +6,7 @@ use blindlist_client::{Client, ClientOptions};
 use blindlist_runtime::read_clock;
 
 use crate::harness::wait_until;
-use crate::load::{INITIAL_RECORD_COUNT, run_under_load};
+use crate::load::run_under_load;
 use crate::rehearsal::{Rehearsal, SMALL_PLAN, get_commands};
 
 /// Returns the names whose values in `after` are not those in `before`, separated by spaces.
@@ -134,40 +134,6 @@ fn added_cell_admits_a_refused_client_and_drained_cell_hands_it_back() {
     run_under_load(&rehearsal, "user2", false, || drop(rehearsal.run_sections(&["Drain a cell"])));
     assert_eq!(count_clients(&rehearsal, "a/g1", "a-frontend-0"), 2);
     assert_eq!(rehearsal.get_process_ids(), before);
-}
-
-#[test]
-fn agent_moves_to_a_larger_generation_without_a_gap() {
-    let rehearsal = Rehearsal::start("--prefilter");
-    let publish = |site: &str| {
-        let feed = "<(seq -f 'listed-%.0f.example' 0 11999)";
-        rehearsal
-            .run_script(&format!("blindlist publish --config publisher/{site}/nodes/publisher-0/config.toml {feed}"))
-    };
-    publish("g1").expect_error("10000");
-    let allow = "blindlist allow --config publisher/g1/nodes/publisher-0/config.toml listed-11998.example";
-    rehearsal.run_script(allow).expect_exit_code(0);
-    let agent_pid = rehearsal.find_agent_report(1).unwrap().pid;
-    let get_generation = || serde_json::json!(rehearsal.find_agent_report(1).unwrap().details)["generation"].clone();
-    run_under_load(&rehearsal, "user", false, || {
-        let run_sections = |headings: &[&str]| rehearsal.run_sections(&[&["Raise `max_records`"], headings].concat());
-        rehearsal.run_script(&[get_commands("Raise `max_records`"), SMALL_PLAN].concat()).expect_exit_code(0);
-        run_sections(&["Create the sites", "Seed the generation", "Move the clients"]);
-        wait_until("the agent has read the file", || {
-            rehearsal.read_files("agent.log").values().any(|log| log.contains("connecting to generation 2"))
-        });
-        assert_eq!(get_generation(), 1, "the second generation does not run yet");
-        run_sections(&["Start the servers"]);
-        wait_until("the agent has moved", || get_generation() == 2);
-        wait_until("the first generation has no client", || count_clients(&rehearsal, "a/g1", "a-frontend-0") == 0);
-        run_sections(&["Retire the old generation"]);
-    });
-    assert_eq!(rehearsal.find_agent_report(1).unwrap().pid, agent_pid);
-    let report = publish("g2").expect_exit_code(0).parse_lines().remove(0);
-    assert_eq!(report["allowlisted"][0], "listed-11998.example/");
-    assert_eq!(report["added"], 11_999 - INITIAL_RECORD_COUNT);
-    let check = || rehearsal.run_script("blindlist check --config user/agent.toml listed-11999.example");
-    wait_until("the agent uses the larger list", || check().exit_code == Some(1));
 }
 
 #[test]

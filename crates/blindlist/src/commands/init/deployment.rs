@@ -34,7 +34,7 @@ pub struct SiteArguments {
     /// The first port
     #[arg(long, value_name = "PORT", default_value_t = 20_000)]
     base_port: u16,
-    /// Each host keeps the data of generation N in DIR/gN
+    /// Each host keeps its data in the subdirectory of DIR that has the site's name, g1 by default
     #[arg(long, value_name = "DIR", default_value = "/var/lib/blindlist")]
     data_root: PathBuf,
     /// A shell command that runs its arguments on $BLINDLIST_HOST, in the directory that holds the sites
@@ -104,7 +104,6 @@ pub fn push_site(site: &Site, arguments: PushArguments) -> Result<()> {
     let (plan, nodes) = select_nodes(site, &arguments.nodes)?;
     ensure!(plan.file.remote_command.is_some(), "site.toml has no remote_command; see `init site --help`");
     plan.check_placement()?;
-    site.adopt_key_statement(plan.file.party)?;
     let awaited_files = site.list_awaited_files(&plan);
     ensure!(arguments.seed.is_none() || awaited_files.is_empty(), "--seed needs the files {awaited_files:?}");
     if awaited_files.is_empty() {
@@ -135,18 +134,16 @@ pub fn push_site(site: &Site, arguments: PushArguments) -> Result<()> {
             }
         }
     }
-    let forwarding_result = site.forward_key_statement(plan.file.party);
     ensure!(
         failures.is_empty(),
-        "{} of {} hosts were not updated:\n{}{}",
+        "{} of {} hosts were not updated:\n{}",
         failures.len(),
         hosts.len(),
-        failures.join("\n"),
-        forwarding_result.err().map(|error| format!("\n{error}")).unwrap_or_default()
+        failures.join("\n")
     );
     check_seed_outcomes(&seed_outcomes)?;
     if awaited_files.is_empty() && plan.file.party == Party::Publisher {
         print_line(format_args!("wrote {}", site.write_client_file(read_clock().unix_seconds)?.display()))?;
     }
-    Ok(forwarding_result?)
+    Ok(())
 }

@@ -1,4 +1,4 @@
-//! `init seed`: the first version of a generation, from feeds or from an export of the previous generation.
+//! `init seed`: the first version of a deployment, from feeds or from an export of another deployment.
 
 use std::fs::File;
 use std::io::{self, BufReader};
@@ -12,7 +12,7 @@ use blindlist_deploy::site::{Site, has_first_version};
 use blindlist_protocol::{NodeId, NodeSecret};
 use blindlist_runtime::{FileDisk, OsRandom, read_clock};
 use blindlist_server::{Edit, SEED_FILE_NAME, create_seed_file, verify_seed_file};
-use blindlist_table::{Change, Metadata, Record};
+use blindlist_table::{Change, Record};
 use tempfile::NamedTempFile;
 
 use crate::commands::export::ExportLine;
@@ -34,9 +34,6 @@ pub struct Arguments {
     /// Start from --export without an allowlist and the state of the feeds
     #[arg(long, requires = "export", conflicts_with = "feed_state")]
     without_feed_state: bool,
-    /// Accept an export from a generation without a publisher on this host, whose later changes never arrive
-    #[arg(long, requires = "feed_state")]
-    without_forwarding: bool,
     /// The new seed file [default: the publisher's empty data directory, with a copy on stdout]
     #[arg(long, value_name = "FILE")]
     output: Option<PathBuf>,
@@ -69,14 +66,10 @@ pub fn write_seed_file(site: &Site, mut arguments: Arguments) -> Result<()> {
          command, or --without-feed-state to discard both"
     );
     let directory = NodeFile::read(&site.get_config_path(NodeId::new_publisher(0)))?.data_directory;
-    // Before the check of the export, since a new one would not help while the directory has data.
     let _lock = arguments.output.is_none().then(|| lock_empty_directory(&directory)).transpose()?;
     if let Some(path) = &arguments.feed_state {
         contents.metadata_changes =
             read_feed_state(path, summary).with_context(|| format!("cannot use {}", path.display()))?;
-        let metadata = Metadata::default().apply_changes(&contents.metadata_changes)?;
-        let digest = summary.compute_export_digest(metadata.compute_digest());
-        site.check_export_marker(trust.generation().number, digest, !arguments.without_forwarding)?;
     }
     // Versions may have followed an earlier seed file, and their numbers must not name this list.
     let (generation, is_first_seed) = (trust.generation(), site.is_new_generation());
@@ -88,7 +81,6 @@ pub fn write_seed_file(site: &Site, mut arguments: Arguments) -> Result<()> {
         create_file(path, &bytes, PUBLIC_MODE).with_context(|| format!("cannot create {}", path.display()))
     };
     let record_signature = || -> Result<()> {
-        site.clear_export_digest()?;
         if is_first_seed {
             site.remove_new_generation_marker()?;
         }
