@@ -1,46 +1,37 @@
 #!/usr/bin/env bash
-# Plants one bug at a time in a temporary copy of the source, and expects a simulator test to report it.
-# Usage: run.sh [NAME...]. Without names, it divides all bugs among one copy for every 8 CPUs.
+# Plants bugs in a copy of the source, enables one at a time, and expects a test to report it. The copy compiles once.
+# Usage: run.sh [NAME...]
 set -euo pipefail
-shard_count=$(($# > 0 ? 1 : ($(nproc) + 7) / 8))
-copy=$(mktemp -d)
-trap 'rm -rf "$copy"' EXIT
-export CARGO_TARGET_DIR=$copy/target RUST_BACKTRACE=0 CARGO_PROFILE_DEV_DEBUG=0
-if [[ -z ${PLANTED_SHARD_INDEX:-} ]]; then
-    env -C "$(dirname "$0")/../../.." tar --exclude=target -cf - Cargo.toml Cargo.lock crates deploy fuzz | tar -C "$copy" -xf -
-    # The shards start from this build, so that the dependencies compile once.
-    env -C "$copy" cargo test -q --no-run -p blindlist-sim --test simulation
-    seq 0 $((shard_count - 1)) | xargs -P "$shard_count" -I {} env PLANTED_SHARD_INDEX={} PLANTED_SOURCE="$copy" "$0" "$@"
-    exit
-fi
-cp -a "$PLANTED_SOURCE/." "$copy"
-cd "$copy"
+cd "$(dirname "$0")/../../.."
+output_directory=$(realpath -m "${CARGO_TARGET_DIR:-target}")/planted
+export CARGO_TARGET_DIR=$output_directory/target RUST_BACKTRACE=0 CARGO_PROFILE_DEV_DEBUG=0 CARGO_INCREMENTAL=0
 selected_names=" $* "
-failure_count=0
-bug_count=0
+mutations=() expectations=()
+declare -A test_targets
 test_target=(-p blindlist-sim --test simulation)
 
 # Arguments: NAME FILE ORIGINAL REPLACEMENT TEST EXPECTED_OUTPUT
+# ORIGINAL is in the body of a function. If that returns `impl Trait`, REPLACEMENT must keep the type.
 check_planted_bug() {
-    local name=$1 file=crates/$2 original=$3 replacement=$4 test_name=$5 expected=$6 source output
-    [[ $selected_names == "  " || $selected_names == *" $name "* ]] || return 0
-    ((bug_count++ % shard_count == PLANTED_SHARD_INDEX)) || return 0
-    source=$(<"$file")
-    if [[ $source != *"$original"* ]]; then
-        echo "$name: $file no longer contains: $original" >&2
-        exit 2
-    fi
-    printf '%s\n' "${source/"$original"/"$replacement"}" >"$file"
-    if output=$(cargo test -q "${test_target[@]}" -- "$test_name" 2>&1); then
+    [[ $selected_names == "  " || $selected_names == *" $1 "* ]] || return 0
+    mutations+=("$1" "crates/$2" "$3" "$4")
+    expectations+=("$1" "${test_target[*]}" "$5" "$6")
+    test_targets[${test_target[*]}]=1
+}
+
+# Arguments: NAME TEST_TARGET TEST EXPECTED_OUTPUT
+expect_test_failure() {
+    local name=$1 test_name=$3 expected=$4 output
+    # shellcheck disable=SC2086 # TEST_TARGET is a list of options.
+    if output=$(PLANTED_BUG=$name cargo test -q --locked $2 -- "$test_name" 2>&1); then
         echo "$name: NOT CAUGHT by $test_name"
-        failure_count=$((failure_count + 1))
+        return 1
     elif [[ $output == *"test result: FAILED"* && $output == *"$expected"* ]]; then
-        echo "$name: caught: $(grep -m1 -F "$expected" <<<"$output" | cut -c1-170)"
+        echo "$name: caught in $SECONDS s: $(grep -m1 -F "$expected" <<<"$output" | cut -c1-170)"
     else
         printf '%s: the output lacks "%s":\n%s\n' "$name" "$expected" "$output"
-        failure_count=$((failure_count + 1))
+        return 1
     fi
-    printf '%s\n' "$source" >"$file"
 }
 
 check_planted_bug skipped-verification blindlist-table/src/proof.rs \
@@ -173,7 +164,7 @@ check_planted_bug adoption-by-lease-index blindlist-server/src/frontend/clients/
     'self.tagger.is_owner(holder.ticket_id, address)' 'true' \
     share_never_reaches '0 passed; 2 failed'
 check_planted_bug adoption-of-fifth-sequence blindlist-server/src/frontend/requests.rs \
-    'MAX_ADOPTION_DISTANCE: u32 = 4' 'MAX_ADOPTION_DISTANCE: u32 = 5' \
+    '(1..=MAX_ADOPTION_DISTANCE)' '(1..=MAX_ADOPTION_DISTANCE + 1)' \
     member_adopts_up_to_four 'assertion'
 check_planted_bug adoption-renews-lease blindlist-server/src/frontend/clients/slots.rs \
     'let is_owner =' 'session.last_heard = session.last_heard + std::time::Duration::from_secs(5); let is_owner =' \
@@ -209,7 +200,7 @@ check_planted_bug independent-shedding blindlist-server/src/worker/rotation.rs \
     'query.priority)' 'query.answer.destination.address.key_tag[0] | query.priority & 0)' \
     clients_verify_nine_tenths 'with capacity'
 check_planted_bug link-sheds-by-age blindlist-server/src/frontend/workers/pool.rs \
-    'MAX_BACKLOG_TICKS: usize = 2' 'MAX_BACKLOG_TICKS: usize = 2000' \
+    '> MAX_BACKLOG_TICKS *' '> 1000 * MAX_BACKLOG_TICKS *' \
     overloaded_links 'Outcomes'
 
 test_target=(-p blindlist-server --lib)
@@ -217,4 +208,18 @@ check_planted_bug spare-answers-in-order blindlist-server/src/worker/evaluator.r
     'if answers.len() > slot_count {' 'if answers.len() > 1000 * slot_count {' \
     answers_in_spare_capacity 'assertion'
 
-exit $((failure_count > 0))
+((${#mutations[@]} > 0)) || { echo "no planted bug has one of the names: $*" >&2; exit 2; }
+rm -rf "$output_directory/source"
+mkdir -p "$output_directory/source"
+tar --exclude=target -cf - Cargo.toml Cargo.lock crates deploy fuzz | tar --touch -C "$output_directory/source" -xf -
+cd "$output_directory/source"
+python3 -B crates/blindlist-sim/planted/insert.py "${mutations[@]}"
+# The mutations cause warnings, which would be repeated in the output that must contain EXPECTED_OUTPUT.
+export RUSTFLAGS="${RUSTFLAGS:-} --cap-lints=allow"
+for options in "${!test_targets[@]}"; do
+    # shellcheck disable=SC2086 # It is a list of options.
+    cargo test -q --locked --no-run $options
+done
+echo "built in $SECONDS s"
+export -f expect_test_failure
+printf '%s\0' "${expectations[@]}" | xargs -0 -n 4 -P "$(nproc)" bash -c 'expect_test_failure "$@"' bash
