@@ -1,4 +1,5 @@
 # expected-failure: 1084
+# release: 302496a
 """PUB11, PUB12 (bug 1084): the complete download follows an interrupted one that an earlier release has imported.
 
 BLINDLIST_OLD_BIN is the directory of the programs of an earlier release.

@@ -1,4 +1,5 @@
 # seconds: 70
+# release: 302496a
 """CHANGELOG.md "Host prefilter files" (bug 1441): the publisher keeps writing the names that clients of 0.2.0 fetch.
 
 The stores and the publisher restart together with intact disks, and the list does not change. A current agent of 0.2.0
