@@ -3,11 +3,13 @@
 use std::collections::{BTreeSet, HashMap, HashSet};
 use std::path::Path;
 use std::sync::Arc;
+use std::time::SystemTime;
 
 use rayon::prelude::*;
 
 use crate::background_task::BackgroundTask;
-use crate::entry::{Counts, EntryBuffer, Exceptions, MAX_ERROR_TEXT_LINKS, Position, RowHashes};
+use crate::cancellations::Cancellations;
+use crate::entry::{Counts, EntryBuffer, MAX_ERROR_TEXT_LINKS, Position, RowHashes};
 use crate::entry_set::EntrySet;
 use crate::exceptions::{StatedException, select_exceptions};
 use crate::{
@@ -32,6 +34,9 @@ pub(crate) struct Collector<'a> {
     important_rules: HashSet<[u8; 32]>,
     /// The last row of the current file that has an entry or exception.
     pub last_row: RowHashes,
+    /// See [`EntryBuffer::may_be_empty`], for the current file.
+    pub may_be_empty: bool,
+    next_change_time: Option<SystemTime>,
     covered_expressions: Vec<String>,
     parent_tags: Vec<([u8; 32], ParentTags)>,
     skipped: Vec<SkippedEntry>,
@@ -46,6 +51,8 @@ impl<'a> Collector<'a> {
             exceptions: Vec::new(),
             important_rules: HashSet::new(),
             last_row: RowHashes::default(),
+            may_be_empty: false,
+            next_change_time: None,
             covered_expressions: Vec::new(),
             parent_tags: Vec::new(),
             skipped: Vec::new(),
@@ -61,7 +68,7 @@ impl<'a> Collector<'a> {
         format: FeedFormat,
         create_parser: impl FnOnce(&[Item]) -> Result<Parse, RefusalReason> + 'b,
     ) -> FileCollector<'a, 'b, Item> {
-        self.last_row = RowHashes::default();
+        (self.last_row, self.may_be_empty) = (RowHashes::default(), false);
         let summary = FileSummary {
             file: file.to_owned(),
             format,
@@ -87,7 +94,7 @@ impl<'a> Collector<'a> {
             batch_bytes: 0,
             summary,
             entries: EntrySet::default(),
-            exceptions: Exceptions::default(),
+            cancellations: Cancellations::default(),
             counts: Counts::default(),
             first_skipped: None,
             first_unreadable: None,
@@ -119,7 +126,7 @@ impl<'a> Collector<'a> {
             changes,
             expressions,
             exceptions,
-            next_change_time: None,
+            next_change_time: self.next_change_time,
             covered_expressions: self.covered_expressions,
             parent_tags: self.parent_tags,
             skipped: self.skipped,
@@ -170,7 +177,7 @@ pub(crate) struct FileCollector<'a, 'b, Item> {
     summary: FileSummary,
     /// Apart from the other files' entries, which this file's exceptions do not cancel.
     entries: EntrySet,
-    exceptions: Exceptions,
+    cancellations: Cancellations,
     counts: Counts,
     first_skipped: Option<(Position, SkipReason)>,
     first_unreadable: Option<(Position, SkipReason)>,
@@ -191,24 +198,33 @@ impl<Item: Send + Sync + 'static> FileCollector<'_, '_, Item> {
     pub fn finish_file(mut self) -> Result<(), RefusalReason> {
         self.parse_batch()?;
         self.merge_previous_batch()?;
-        let cancelled_count = self.apply_exceptions();
+        self.check_doubts()?;
+        let cancelled_count = self.apply_cancellations();
         self.summary.entry_count -= cancelled_count;
         self.summary.skipped_count = self.counts.skipped + cancelled_count;
         (self.summary.row_count, self.summary.cancelled_count) = (self.counts.rows, cancelled_count);
         self.check_counts()?;
-        self.collector.exceptions.append(&mut self.exceptions.stated);
-        self.collector.important_rules.extend(&self.exceptions.important_rules);
+        self.collector.exceptions.append(&mut self.cancellations.exceptions);
+        self.collector.important_rules.extend(&self.cancellations.important_rules);
         self.collector.files.push(self.summary);
         self.collector.entries.append_set(self.entries);
         self.collector.entries.enforce_max_records(self.collector.options.max_records)
     }
 
+    /// Refuses the file if a row may withdraw an entry that another row lists.
+    fn check_doubts(&self) -> Result<(), RefusalReason> {
+        let doubts = &self.cancellations.doubts;
+        let listed_hashes = self.entries.select_listed_hashes(&doubts.iter().map(|(hash, ..)| hash).collect());
+        let doubt = doubts.iter().find(|(hash, ..)| listed_hashes.contains(hash));
+        doubt.map_or(Ok(()), |(_, line, doubt)| Err(doubt.create_refusal(*line)))
+    }
+
     /// Returns the number of cancelled entries, and reports each withdrawn row that contradicts another row.
-    fn apply_exceptions(&mut self) -> u64 {
-        self.exceptions.remove_superseded_rows();
-        let removed_counts = self.entries.cancel_entries(&self.exceptions.list_cancelled_hashes());
+    fn apply_cancellations(&mut self) -> u64 {
+        self.cancellations.remove_superseded_withdrawals();
+        let removed_counts = self.entries.cancel_entries(&self.cancellations.list_cancelled_hashes());
         self.summary.last_entries.retain(|hash| !removed_counts.contains_key(hash));
-        let rows = self.exceptions.rows.iter().filter(|(hash, _)| removed_counts.contains_key(hash));
+        let rows = self.cancellations.withdrawals.iter().filter(|(hash, _)| removed_counts.contains_key(hash));
         let positions: HashSet<_> = rows.map(|&(_, position)| position).collect();
         for skipped in self.collector.skipped.iter_mut().filter(|skipped| skipped.reason == SkipReason::NotAThreat) {
             let position = Position { line: skipped.line, element_index: skipped.element_index };
@@ -231,8 +247,9 @@ impl<Item: Send + Sync + 'static> FileCollector<'_, '_, Item> {
             )
         };
         let first_skipped = self.first_skipped.filter(|&(_, reason)| {
-            !(self.collector.options.allow_empty
-                && (is_excluded(reason) || self.collector.options.mode == ImportMode::Update))
+            let options = self.collector.options;
+            !self.collector.may_be_empty
+                && !(options.allow_empty && (is_excluded(reason) || options.mode == ImportMode::Update))
         });
         if let Some((Position { line, .. }, reason)) = self.first_unreadable.or(first_skipped)
             && entry_count == 0
@@ -307,7 +324,13 @@ impl<Item: Send + Sync + 'static> FileCollector<'_, '_, Item> {
         if buffer.options.searched_expressions.is_empty() {
             self.entries.append_entries(buffer.entries);
         }
-        self.exceptions.append(&mut buffer.exceptions);
+        self.cancellations.append(&mut buffer.cancellations);
+        if let Some(columns) = buffer.columns {
+            self.summary.columns.get_or_insert_default().merge_report(columns);
+        }
+        self.collector.may_be_empty |= buffer.may_be_empty;
+        self.collector.next_change_time =
+            self.collector.next_change_time.into_iter().chain(buffer.next_change_time).min();
         self.counts.rows += buffer.counts.rows;
         self.counts.skipped += buffer.counts.skipped;
         self.counts.unreadable += buffer.counts.unreadable;

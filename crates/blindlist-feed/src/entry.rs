@@ -1,20 +1,25 @@
 //! Validates the fields that a format parser extracted and turns them into hashed entries.
 
-use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
+use std::time::SystemTime;
 
 use blindlist_table::{Change, MAX_DETAIL_SIZE, Record, ThreatType};
 use blindlist_url::CanonicalUrl;
 
+use crate::cancellations::{Cancellations, Doubt};
 use crate::exceptions::StatedException;
 use crate::location::{
     covers_public_suffix, get_site, has_private_address, is_local_host, parse_location, trim_padding,
 };
-use crate::time_order::TimeOrder;
-use crate::{ImportMode, ImportOptions, LastEntry, Location, Operation, ParentTags, RefusalReason, SkipReason};
+use crate::{
+    ColumnReport, ImportMode, ImportOptions, LastEntry, Location, Operation, ParentTags, RefusalReason, SkipReason,
+};
 
 /// The most links that error text is assumed to have.
 pub(crate) const MAX_ERROR_TEXT_LINKS: usize = 20;
+
+/// The lines at the start of a table that may be titles.
+const MAX_TITLE_LINES: u64 = 4;
 
 /// Ranks records that have the same hash: the highest value wins, and the last of equal values.
 ///
@@ -118,68 +123,6 @@ pub(crate) struct Counts {
     pub unreadable: u64,
 }
 
-/// How a time is written. Times of different notations have no order.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub(crate) enum Notation {
-    /// Such as `20260201`, or Unix milliseconds.
-    Number {
-        digit_count: u8,
-    },
-    UnixSeconds,
-    Iso,
-}
-
-/// When a row was written, as a key that orders the times of its notation.
-pub(crate) type RowTime = (Notation, u64);
-
-/// The hashes with which Adblock exceptions and withdrawn rows cancel other entries of their file.
-#[derive(Default)]
-pub(crate) struct Exceptions {
-    /// The `@@` rules and the elements of allow arrays.
-    pub stated: Vec<StatedException>,
-    ordinary: Vec<[u8; 32]>,
-    important: Vec<[u8; 32]>,
-    /// Blocking rules with `$important`, which only an important exception cancels.
-    pub important_rules: Vec<[u8; 32]>,
-    /// The withdrawn rows.
-    pub rows: Vec<([u8; 32], Position)>,
-    /// The times of the withdrawn rows that state one.
-    withdrawal_times: HashMap<Position, RowTime>,
-    /// The listing rows that state a time.
-    pub listing_times: Vec<([u8; 32], RowTime)>,
-}
-
-impl Exceptions {
-    pub fn append(&mut self, other: &mut Self) {
-        self.stated.append(&mut other.stated);
-        self.ordinary.append(&mut other.ordinary);
-        self.important.append(&mut other.important);
-        self.important_rules.append(&mut other.important_rules);
-        self.rows.append(&mut other.rows);
-        self.withdrawal_times.extend(other.withdrawal_times.drain());
-        self.listing_times.append(&mut other.listing_times);
-    }
-
-    /// Discards each withdrawn row whose entry a row with a later time lists again.
-    pub fn remove_superseded_rows(&mut self) {
-        let mut newest_times: HashMap<_, _> = self.rows.iter().map(|&(hash, _)| (hash, None)).collect();
-        for (hash, time) in &self.listing_times {
-            newest_times.entry(*hash).and_modify(|newest| *newest = Some(time).max(*newest));
-        }
-        let order = TimeOrder::new(self.listing_times.iter().map(|&(_, time)| time));
-        self.rows.retain(|(hash, position)| {
-            let times = self.withdrawal_times.get(position).zip(newest_times[hash]);
-            times.is_none_or(|(withdrawal, listing)| !order.is_certainly_earlier(*withdrawal, *listing))
-        });
-    }
-
-    pub fn list_cancelled_hashes(&self) -> HashSet<&[u8; 32]> {
-        let important_rules: HashSet<_> = self.important_rules.iter().collect();
-        let rules = self.ordinary.iter().filter(|hash| !important_rules.contains(hash)).chain(&self.important);
-        rules.chain(self.rows.iter().map(|(hash, _)| hash)).collect()
-    }
-}
-
 /// The output of parsing one contiguous part of a file on one thread.
 pub(crate) struct EntryBuffer {
     pub options: Arc<ImportOptions>,
@@ -201,7 +144,11 @@ pub(crate) struct EntryBuffer {
     pub skipped: Vec<(Position, SkipReason)>,
     pub first_unreadable: Option<(Position, SkipReason)>,
     pub counts: Counts,
-    pub exceptions: Exceptions,
+    pub cancellations: Cancellations,
+    pub columns: Option<ColumnReport>,
+    pub next_change_time: Option<SystemTime>,
+    /// Whether a row shows that the file is no failed download, even if it lists nothing.
+    pub may_be_empty: bool,
     pub refusal: Option<RefusalReason>,
 }
 
@@ -222,7 +169,10 @@ impl EntryBuffer {
             skipped: Vec::new(),
             first_unreadable: None,
             counts: Counts::default(),
-            exceptions: Exceptions::default(),
+            cancellations: Cancellations::default(),
+            columns: None,
+            next_change_time: None,
+            may_be_empty: false,
             refusal: None,
         }
     }
@@ -232,7 +182,8 @@ impl EntryBuffer {
         let Err(reason) = result else { return };
         self.count_row();
         self.counts.skipped += 1;
-        if reason.is_unreadable() {
+        // More lines above a header are a report, in which a sentence with commas resembles the header.
+        if reason.is_unreadable() || (reason == SkipReason::AboveHeader && self.position.line > MAX_TITLE_LINES) {
             self.counts.unreadable += 1;
             self.first_unreadable.get_or_insert((self.position, reason));
         }
@@ -261,24 +212,34 @@ impl EntryBuffer {
     /// Adds the upsert of a blocking Adblock rule.
     pub fn add_rule(&mut self, location: &Location, is_important: bool) -> Result<(), SkipReason> {
         if is_important {
-            self.exceptions.important_rules.extend(location.list_hashes());
+            self.cancellations.important_rules.extend(location.list_hashes());
         }
         self.add_location(location)
     }
 
-    /// Cancels the file's entries for `location`, before or after this row, unless one is newer than `time`.
-    pub fn cancel_entries(&mut self, location: &Location, time: Option<RowTime>) {
-        self.exceptions.rows.extend(location.list_hashes().map(|hash| (hash, self.position)));
-        self.exceptions.withdrawal_times.extend(time.map(|time| (self.position, time)));
+    /// Refuses the file if another row lists `location`.
+    pub fn add_doubt(&mut self, location: &Location, doubt: Doubt) {
+        self.cancellations.doubts.extend(location.list_hashes().map(|hash| (hash, self.position.line, doubt.clone())));
+    }
+
+    /// Adds an exception of the list format, which may be all that an update has.
+    pub fn add_exception_row(&mut self, location: &Location) {
+        self.count_row();
+        self.may_be_empty |= self.options.mode == ImportMode::Update;
+        self.push_exception(location, false, true);
     }
 
     /// Cancels the file's entries for `location`, and exempts it from the file's wider entries.
     pub fn add_exception(&mut self, location: &Location, is_important: bool) {
+        self.push_exception(location, is_important, false);
+    }
+
+    fn push_exception(&mut self, location: &Location, is_important: bool, is_standalone: bool) {
         self.cancel_rules(location, is_important);
         for (url, hash) in location.list_urls().zip(location.list_hashes()) {
             self.record_row_hash(hash);
             let (url, file_index) = (url.clone(), self.file_index);
-            self.exceptions.stated.push(StatedException { hash, url, file_index, is_important });
+            self.cancellations.exceptions.push(StatedException { hash, url, file_index, is_important, is_standalone });
         }
     }
 
@@ -294,7 +255,7 @@ impl EntryBuffer {
 
     /// Cancels the file's entries for `location`, before or after this line.
     pub fn cancel_rules(&mut self, location: &Location, is_important: bool) {
-        let hashes = if is_important { &mut self.exceptions.important } else { &mut self.exceptions.ordinary };
+        let hashes = if is_important { &mut self.cancellations.important } else { &mut self.cancellations.ordinary };
         hashes.extend(location.list_hashes());
     }
 
@@ -316,14 +277,11 @@ impl EntryBuffer {
         let (threat_type, detail) = if operation == Some(Operation::Delete) {
             (None, "")
         } else {
-            let threat_type = fields.threat_type.or(self.options.settings.threat_type);
-            // The publisher's own list may name a test server or an intranet host, but no unknown threat type.
-            let threat_type = if fields.is_list_line {
-                threat_type.ok_or(SkipReason::InvalidThreatType)?
-            } else {
+            // The publisher's own list may name a test server or an intranet host.
+            if !fields.is_list_line {
                 reject_local_host(&location.url)?;
-                threat_type.unwrap_or(ThreatType::Other)
-            };
+            }
+            let threat_type = fields.threat_type.or(self.options.settings.threat_type).unwrap_or(ThreatType::Other);
             (Some(threat_type), select_detail(fields)?)
         };
         self.add_entry(&location, threat_type, detail, operation.is_some())?;

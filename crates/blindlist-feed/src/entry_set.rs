@@ -26,6 +26,12 @@ impl EntrySet {
         if self.entries.is_empty() { *self = other } else { self.append_entries(other.entries) }
     }
 
+    /// Returns those of `hashes` that have an upsert.
+    pub fn select_listed_hashes(&self, hashes: &HashSet<&[u8; 32]>) -> HashSet<[u8; 32]> {
+        let upserts = self.entries.iter().filter(|entry| hashes.contains(&entry.hash) && entry.threat_type.is_some());
+        upserts.map(|entry| entry.hash).collect()
+    }
+
     /// Removes the upserts of `hashes`, and returns their number for each hash that had any.
     pub fn cancel_entries(&mut self, hashes: &HashSet<&[u8; 32]>) -> HashMap<[u8; 32], u64> {
         let mut removed_counts = HashMap::new();

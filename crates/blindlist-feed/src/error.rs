@@ -5,6 +5,9 @@ use std::path::{Path, PathBuf};
 
 use crate::{MAX_COMPRESSION_RATIO, MAX_LINE_BYTES, SettingHint, SkipReason};
 
+/// The names or values of a list that a message shows.
+pub(crate) const MAX_QUOTED_NAME_COUNT: usize = 40;
+
 /// A refused import. Nothing of it may be published.
 #[derive(Debug, thiserror::Error)]
 #[error("{}{reason}", file.as_ref().map(|file| format!("{}: ", file.display())).unwrap_or_default())]
@@ -56,6 +59,30 @@ pub enum RefusalReason {
         /// The most likely remedy.
         hint: Option<SettingHint>,
     },
+    /// One row lists an entry, and another may withdraw it.
+    #[error("line {line} has an entry that another row lists, but {cause}; add {hint}")]
+    ConflictingRows {
+        /// Line of the row that may withdraw the entry.
+        line: u64,
+        /// Why that is uncertain.
+        cause: String,
+        /// The most likely remedy.
+        hint: SettingHint,
+    },
+    /// A line of a plain list is either one URL, or a whole host or directory with a threat label.
+    #[error(
+        "line {line} is either one URL, or a whole host or directory and a label; for the first, quote the line or state \
+         `format = \"plain\"`, and for the second, add {hint}"
+    )]
+    LabeledDirectory {
+        /// The line.
+        line: u64,
+        /// The remedy for a table.
+        hint: SettingHint,
+    },
+    /// The settings name a column that a STIX indicator does not have.
+    #[error("content is STIX, whose patterns hold the entries; remove the settings url_column, path_column and preset")]
+    StixWithColumns,
     /// A plain list has a section such as `[whitelist]`, whose entries would be listed.
     #[error("line {line} starts a section of entries that are not threats; remove that section")]
     AllowlistSection {
@@ -68,7 +95,7 @@ pub enum RefusalReason {
          response, add {hint}"
     )]
     NoEntryArray {
-        /// The quoted keys that are ignored.
+        /// The quoted keys.
         keys: String,
         /// The remedy for a real feed.
         hint: SettingHint,
@@ -163,7 +190,9 @@ impl RefusalReason {
     pub fn get_hint(&self) -> Option<&SettingHint> {
         match self {
             Self::AmbiguousTable { hint, .. } => hint.as_ref(),
-            Self::NoEntryArray { hint, .. } => Some(hint),
+            Self::NoEntryArray { hint, .. }
+            | Self::ConflictingRows { hint, .. }
+            | Self::LabeledDirectory { hint, .. } => Some(hint),
             _ => None,
         }
     }
@@ -187,9 +216,8 @@ pub(crate) fn quote_name(name: &str) -> String {
 
 /// Quotes and joins the first `names`.
 pub(crate) fn quote_names(names: impl IntoIterator<Item: AsRef<str>>) -> String {
-    const MAX_NAME_COUNT: usize = 40;
     let mut names = names.into_iter().map(|name| quote_name(name.as_ref()));
-    let mut quoted_names: Vec<_> = names.by_ref().take(MAX_NAME_COUNT).collect();
+    let mut quoted_names: Vec<_> = names.by_ref().take(MAX_QUOTED_NAME_COUNT).collect();
     quoted_names.extend(names.next().map(|_| "...".to_owned()));
     format!("[{}]", quoted_names.join(", "))
 }

@@ -7,13 +7,15 @@ use blindlist_url::{CanonicalUrl, hash_expression};
 use crate::Exception;
 use crate::entry_set::EntrySet;
 
-/// An `@@` rule, or an element of an allow array.
+/// An `@@` rule, an element of an allow array, or a row with `exception`.
 pub(crate) struct StatedException {
     pub hash: [u8; 32],
     pub url: CanonicalUrl,
     pub file_index: u32,
     /// Whether it also applies to rules with `$important`.
     pub is_important: bool,
+    /// Whether it applies without a covering entry in its file, as a line of the list format does.
+    pub is_standalone: bool,
 }
 
 impl StatedException {
@@ -23,7 +25,7 @@ impl StatedException {
         let covering_entries = expressions.iter().filter_map(|text| entries.find_entry(&hash_expression(text)));
         let mut covering_entries = covering_entries.filter(|entry| entry.threat_type.is_some()).peekable();
         entries.find_entry(&self.hash).is_none()
-            && covering_entries.peek().is_some()
+            && (self.is_standalone || covering_entries.peek().is_some())
             && covering_entries.all(|entry| {
                 entry.file_index == self.file_index && (self.is_important || !important_rules.contains(&entry.hash))
             })

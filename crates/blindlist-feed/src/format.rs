@@ -4,7 +4,9 @@ mod adblock;
 mod csv;
 mod json;
 mod lines;
+mod object;
 mod plain_text;
+mod stix;
 mod table;
 
 use std::io::{Cursor, Read};
@@ -108,7 +110,10 @@ fn select_parser(prefix: &str, settings: &FeedSettings) -> Result<Parser, Refusa
     let min_count = rows.len() / 2;
     let is_table = format == Some(FeedFormat::Csv) || settings.url_column.is_some();
     rows.retain(|(_, text)| is_table || plain_text::may_have_columns(text));
-    match (csv::Header::infer_from_rows(&rows, min_count), format) {
+    // A stated column number also splits a list in which only some lines have further columns.
+    let has_column_number = settings.url_column.as_ref().is_some_and(|column| column.as_str().parse::<u16>().is_ok());
+    let infer_sparse_header = || csv::Header::infer_from_some_rows(&rows).filter(|_| has_column_number);
+    match (csv::Header::infer_from_rows(&rows, min_count).or_else(infer_sparse_header), format) {
         (Some(header), None | Some(FeedFormat::Csv)) => Ok(Parser::Csv(header.with_possible_names(prefix))),
         (_, Some(FeedFormat::Json | FeedFormat::Jsonl)) if !trim_padding(prefix).is_empty() => {
             Err(RefusalReason::NotJson)

@@ -13,6 +13,7 @@
 #![forbid(unsafe_code)]
 
 mod background_task;
+mod cancellations;
 mod collector;
 mod ending;
 mod entry;
@@ -26,7 +27,6 @@ mod location;
 mod parent_tags;
 mod report;
 mod settings;
-mod time_order;
 mod url_lines;
 
 use std::cell::Cell;
@@ -46,7 +46,9 @@ pub use parent_tags::ParentTags;
 pub use report::{
     ColumnReport, Completeness, Exception, FileSummary, Import, LastEntry, SkipReason, SkippedEntry, UnterminatedLine,
 };
-pub use settings::{ColumnName, FeedFormat, FeedSettings, RowCondition, RowConditionError, SettingHint};
+pub use settings::{
+    ColumnName, ConflictWinner, FeedFormat, FeedSettings, Preset, RowCondition, RowConditionError, SettingHint,
+};
 pub use url_lines::read_url_lines;
 
 /// Maximum size in bytes of one line, CSV record or JSON array element. A larger one refuses the import.
@@ -167,6 +169,7 @@ fn import_sources(
             text.describe_ending(summary, &collector.last_row);
             summary.is_gzip = is_gzip;
             let may_be_empty = options.allow_empty
+                || collector.may_be_empty
                 || text.parse_trailer() == Some(0)
                 || (options.mode == ImportMode::Update && summary.format == FeedFormat::Json);
             if summary.entry_count == 0 && !may_be_empty { Err(RefusalReason::Empty) } else { Ok(()) }

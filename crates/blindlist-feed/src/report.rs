@@ -62,6 +62,25 @@ pub struct ColumnReport {
     pub ignored: Vec<String>,
 }
 
+impl ColumnReport {
+    /// Bounds the size of the report, whatever keys a file has.
+    pub(crate) fn add_column(&mut self, name: &str, is_used: bool) {
+        const MAX_NAME_COUNT: usize = 256;
+        const MAX_NAME_BYTES: usize = 128;
+        let name = &name[..name.floor_char_boundary(MAX_NAME_BYTES)];
+        let names = if is_used { &mut self.used } else { &mut self.ignored };
+        if names.len() < MAX_NAME_COUNT && !names.iter().any(|other| other == name) {
+            names.push(name.to_owned());
+        }
+    }
+
+    pub(crate) fn merge_report(&mut self, other: Self) {
+        self.preset = self.preset.take().or(other.preset);
+        other.used.iter().for_each(|name| self.add_column(name, true));
+        other.ignored.iter().for_each(|name| self.add_column(name, false));
+    }
+}
+
 impl fmt::Display for ColumnReport {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         if let Some(preset) = &self.preset {
@@ -224,27 +243,24 @@ pub enum SkipReason {
     /// The record is marked benign or deleted, or has MISP's `to_ids` off.
     #[error("record is marked as benign, deleted or not for detection")]
     NotAThreat,
-    /// The record withdraws an entry that another record lists. No time column shows that the latter is newer.
-    #[error(
-        "record withdraws an entry that another record lists, and either may be newer, so the entry is not listed; \
-         keep only its newest record"
-    )]
+    /// The record withdraws an entry that another record lists, and wins.
+    #[error("record withdraws an entry that another record lists, so the entry is not listed; see `conflict_winner`")]
     ConflictingRows,
-    /// A column that may withdraw the record has a value that is not understood.
-    #[error("a column such as a status may withdraw the record; state the values to list with `row_filter`")]
-    UnknownVerdict,
+    /// A STIX pattern has a condition that no entry can represent, or is in another language.
+    #[error("pattern is not a STIX comparison with `=` or `IN`, or several of them joined by `OR`")]
+    UnsupportedPattern,
+    /// The import's time is before a STIX indicator's `valid_from`, or not before its `valid_until`.
+    #[error("indicator has expired, or is not yet valid")]
+    OutsideValidity,
+    /// A STIX timestamp is malformed.
+    #[error("`valid_from` or `valid_until` is not an RFC 3339 time in UTC")]
+    InvalidTime,
     /// The record does not meet the settings' `row_filter`.
     #[error("record does not meet `row_filter`")]
     RowFilter,
     /// A MISP attribute holds the host of a URL, whose other pages may be harmless.
     #[error("MISP attribute is only a part of its object's URL")]
     UrlPart,
-    /// Two fields name different sites, so one may be a reference or the imitated site.
-    #[error("two columns name different sites; state the one to list with `url_column`")]
-    ConflictingFields,
-    /// Listing the host would ignore a path in a field with an unknown name.
-    #[error("a column with an unknown name has a path or URL on the host; state `path_column` or `url_column`")]
-    UnnamedPath,
     /// The JSON object has an `error` key.
     #[error("JSON object is an error response")]
     ErrorResponse,
@@ -269,9 +285,6 @@ pub enum SkipReason {
     /// `op` has an unknown value, or an update's entry lacks it and may be a delete.
     #[error("`op` must be upsert or delete")]
     InvalidOperation,
-    /// `threat_type` has an unknown value.
-    #[error("`threat_type` must be malware, phishing, unwanted or other")]
-    InvalidThreatType,
     /// `detail` does not fit in a record.
     #[error("`detail` exceeds the limit of {} bytes", blindlist_table::MAX_DETAIL_SIZE)]
     DetailTooLong,
@@ -282,11 +295,12 @@ impl SkipReason {
     pub(crate) fn is_unreadable(self) -> bool {
         use SkipReason::*;
         match self {
-            InvalidUrl | InvalidUtf8 | NameWithoutDot | ConflictingFields | UnnamedPath | UnknownVerdict
-            | ErrorResponse | InvalidJson | MissingUrl | TooManyFields | InvalidOperation | InvalidThreatType => true,
+            InvalidUrl | InvalidUtf8 | NameWithoutDot | InvalidTime | ErrorResponse | InvalidJson | MissingUrl
+            | TooManyFields | InvalidOperation => true,
             UrlTooLong | LocalName | AddressRange | UnsupportedWildcard | UnsupportedRule | Exception
             | UnsupportedIndicator | NotAThreat | PublicSuffix | EmptyUrl | AboveHeader | DetailTooLong
-            | WildcardTooDeep | RowFilter | UrlPart | ConflictingRows | PossibleColumns | LiteralWildcard => false,
+            | WildcardTooDeep | RowFilter | UrlPart | ConflictingRows | PossibleColumns | LiteralWildcard
+            | UnsupportedPattern | OutsideValidity => false,
         }
     }
 }

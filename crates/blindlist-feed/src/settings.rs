@@ -6,6 +6,8 @@ use std::str::FromStr;
 use blindlist_table::ThreatType;
 use serde::{Deserialize, Serialize};
 
+use crate::location::trim_padding;
+
 /// The settings of one feed. Known formats need none.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, clap::Args)]
 #[serde(default, deny_unknown_fields)]
@@ -14,6 +16,9 @@ pub struct FeedSettings {
     /// The syntax of the feed, instead of that of its first data line
     #[arg(long, value_name = "FORMAT")]
     pub format: Option<FeedFormat>,
+    /// The known feed whose columns these are, if some of those that identify it are missing
+    #[arg(long, value_name = "FEED")]
+    pub preset: Option<Preset>,
     /// The column or JSON key that holds the URLs, names or addresses; its number, from 1, if there is no header
     #[arg(long, value_name = "COLUMN")]
     pub url_column: Option<ColumnName>,
@@ -26,6 +31,15 @@ pub struct FeedSettings {
     /// List only the rows that meet each condition: COLUMN=A,B or COLUMN!=A,B; COLUMN= for empty; COLUMN=* for any
     #[arg(long, value_name = "CONDITION")]
     pub row_filter: Vec<RowCondition>,
+    /// A row that meets any of these conditions withdraws its entry, also from the other rows
+    #[arg(long, value_name = "CONDITION")]
+    pub withdrawal_filter: Vec<RowCondition>,
+    /// A column or JSON key that has no effect, whatever its name and values
+    #[arg(long, value_name = "COLUMN", value_delimiter = ',')]
+    pub ignored_columns: Vec<ColumnName>,
+    /// The row that decides if one lists an entry and another withdraws it; needed for a table with times
+    #[arg(long, value_name = "ROW")]
+    pub conflict_winner: Option<ConflictWinner>,
     /// The threat type of entries whose feed states none: malware, phishing, unwanted or other (the default)
     #[arg(long, value_name = "TYPE")]
     pub threat_type: Option<ThreatType>,
@@ -35,10 +49,52 @@ pub struct FeedSettings {
 }
 
 impl FeedSettings {
-    pub(crate) fn list_columns_mut(&mut self) -> impl Iterator<Item = &mut ColumnName> {
-        let filter_columns = self.row_filter.iter_mut().map(|condition| &mut condition.column);
-        self.url_column.iter_mut().chain(&mut self.path_column).chain(filter_columns)
+    pub(crate) fn list_used_columns_mut(&mut self) -> impl Iterator<Item = &mut ColumnName> {
+        let conditions = self.row_filter.iter_mut().chain(&mut self.withdrawal_filter);
+        self.url_column.iter_mut().chain(&mut self.path_column).chain(conditions.map(|condition| &mut condition.column))
     }
+
+    pub(crate) fn list_conditions(&self) -> impl Iterator<Item = &RowCondition> {
+        self.row_filter.iter().chain(&self.withdrawal_filter)
+    }
+}
+
+/// A known feed. `Display` gives its name in the settings.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, clap::ValueEnum)]
+#[serde(rename_all = "snake_case")]
+#[value(rename_all = "snake_case")]
+pub enum Preset {
+    /// The register of CERT Polska, and its log of actions
+    CertPolska,
+    /// Feodo Tracker
+    Feodo,
+    /// MISP events and attributes
+    Misp,
+    /// PhishTank
+    Phishtank,
+    /// ThreatFox
+    Threatfox,
+    /// URLhaus
+    Urlhaus,
+}
+
+impl fmt::Display for Preset {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.serialize(formatter)
+    }
+}
+
+/// The row that decides an entry which one row of a file lists and another withdraws.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, clap::ValueEnum)]
+#[serde(rename_all = "snake_case")]
+#[value(rename_all = "snake_case")]
+pub enum ConflictWinner {
+    /// The entry is not listed
+    Withdrawal,
+    /// The newest rows are at the start
+    FirstRow,
+    /// The newest rows are at the end
+    LastRow,
 }
 
 /// The syntax of a feed.
@@ -98,6 +154,12 @@ impl ColumnName {
         expected.flat_map(char::to_lowercase).eq(actual.flat_map(char::to_lowercase))
     }
 
+    /// Returns whether `name` is this column, or a member such as `.meta.status` that is nested in it.
+    pub(crate) fn contains_name(&self, name: &str) -> bool {
+        let is_parent = |(index, _)| index > 0 && self.matches_name(&name[..index]);
+        self.matches_name(name) || (name.starts_with('.') && name.match_indices('.').any(is_parent))
+    }
+
     /// Replaces a number with the name at that position of `header`.
     pub(crate) fn resolve_number(&mut self, header: &[String]) {
         if let Some(name) = self.0.parse::<usize>().ok().and_then(|number| header.get(number.checked_sub(1)?)) {
@@ -106,7 +168,7 @@ impl ColumnName {
     }
 }
 
-/// A condition of [`FeedSettings::row_filter`].
+/// A condition of [`FeedSettings::row_filter`] or [`FeedSettings::withdrawal_filter`]. Its values are a CSV record.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(try_from = "String", into = "String")]
 pub struct RowCondition {
@@ -116,11 +178,10 @@ pub struct RowCondition {
 }
 
 impl RowCondition {
-    /// Ignores case. `value` is empty if the row lacks the column.
-    pub(crate) fn matches_value(&self, value: &str) -> bool {
-        let is_equal =
-            |expected: &String| expected == "*" || value.chars().flat_map(char::to_lowercase).eq(expected.chars());
-        self.values.iter().any(is_equal) != self.is_negated
+    /// Returns whether `value`, in any case, is one of the values after the `=`.
+    pub(crate) fn has_value(&self, value: &str) -> bool {
+        let characters = || trim_padding(value).chars().flat_map(char::to_lowercase);
+        self.values.iter().any(|expected| expected == "*" || characters().eq(expected.chars()))
     }
 }
 
@@ -138,14 +199,20 @@ impl FromStr for RowCondition {
         if column.0.is_empty() || values.starts_with('=') {
             return Err(RowConditionError(text.to_owned()));
         }
-        let values =
-            values.split(',').map(|value| value.trim().chars().flat_map(char::to_lowercase).collect()).collect();
+        let mut reader = csv::ReaderBuilder::new().has_headers(false).from_reader(values.as_bytes());
+        let record = reader.records().next().and_then(Result::ok).unwrap_or_else(|| vec![""].into());
+        let values = record.iter().map(|value| value.trim().chars().flat_map(char::to_lowercase).collect()).collect();
         Ok(Self { column, is_negated: name.ends_with('!'), values })
     }
 }
 
 impl From<RowCondition> for String {
     fn from(RowCondition { column, is_negated, values }: RowCondition) -> Self {
+        let quote_value = |value: String| match value.contains([',', '"', '\n']) {
+            true => format!("\"{}\"", value.replace('"', "\"\"")),
+            false => value,
+        };
+        let values: Vec<_> = values.into_iter().map(quote_value).collect();
         format!("{}{}{}", column.0, if is_negated { "!=" } else { "=" }, values.join(","))
     }
 }
@@ -178,7 +245,8 @@ impl SettingHint {
 impl fmt::Display for SettingHint {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Self { name, value } = self;
-        let toml_value = if *name == "row_filter" { format!("[\"{value}\"]") } else { format!("\"{value}\"") };
+        let is_array = matches!(*name, "row_filter" | "withdrawal_filter" | "ignored_columns");
+        let toml_value = if is_array { format!("[\"{value}\"]") } else { format!("\"{value}\"") };
         write!(formatter, "the setting `{name} = {toml_value}` (option `--{} {value}`)", name.replace('_', "-"))
     }
 }

@@ -97,7 +97,7 @@ fn check_file_is_stable(path: &Path, initial_size: Option<u64>) -> Result<()> {
     Ok(())
 }
 
-/// Imports `paths`, and reports progress and skipped entries on stderr.
+/// Imports `paths`, and reports progress, columns and skipped entries on stderr.
 pub fn import_with_progress(paths: &[PathBuf], options: &ImportOptions) -> Result<Import> {
     let total_size = paths.iter().filter_map(|path| path.metadata().ok()).map(|metadata| metadata.len()).sum();
     let style = ProgressStyle::with_template("importing {wide_bar} {bytes}/{total_bytes}, {eta} left")?;
@@ -112,6 +112,17 @@ pub fn import_with_progress(paths: &[PathBuf], options: &ImportOptions) -> Resul
             let location = escape_text(&format!("{}:{}", file.file.display(), last_line.line));
             print_progress(format_args!("warning: {location}: the last line has no line terminator"));
         }
+    }
+    for file in &import.files {
+        if let Some(columns) = &file.columns {
+            print_progress(format_args!("{}", escape_text(&format!("{}: {columns}", file.file.display()))));
+        }
+    }
+    if let Some(time) = import.next_change_time {
+        print_progress(format_args!(
+            "warning: an indicator starts or ceases to be valid at {}; publish the file again then, or watch it as a feed",
+            humantime::format_rfc3339_seconds(time)
+        ));
     }
     let shown_entries = &import.skipped[..import.skipped.len().min(MAX_SHOWN_ENTRIES)];
     for entry in shown_entries {

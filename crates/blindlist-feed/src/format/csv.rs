@@ -45,11 +45,11 @@ pub(super) fn parse_records(
     header: &Header,
     collector: &mut Collector<'_>,
 ) -> Result<(), RefusalReason> {
-    let (names, settings) = (header.names.clone(), &collector.options.settings);
+    let (names, options) = (header.names.clone(), collector.options);
     let mut collector = collector.start_file(file, FeedFormat::Csv, move |rows: &[Row]| {
         let records = rows.iter().filter_map(|(_, record)| record.as_ref()).take(SAMPLE_ROW_COUNT);
         let sample: Vec<_> = records.flat_map(|record| split_cells(record, &names)).collect();
-        let layout = ColumnLayout::new(FeedFormat::Csv, settings, &names, &sample)
+        let layout = ColumnLayout::new(FeedFormat::Csv, options, &names, &sample)
             .map_err(|reason| add_possible_names(reason, header))?;
         Ok(move |(line, record): &Row, buffer: &mut EntryBuffer| {
             buffer.position = Position::at_line(*line);
@@ -146,11 +146,13 @@ fn parse_record(
     let mut cells = split_cells(record, names)?;
     for (index, name) in names.iter().enumerate().skip(cells.len()).take(MAX_COLUMN_COUNT) {
         // A record that ends before its URL or path would list the whole host.
-        if matches!(layout.get_role(index, name, true), Role::Url | Role::Path) {
+        if matches!(layout.get_role(index, name), Role::Url | Role::Path) {
             return Err(SkipReason::MissingUrl);
         }
         cells.push((name.into(), "".into()));
     }
     buffer.extra_line_count = count_newlines(record.as_slice());
-    layout.add_row(&cells, buffer)
+    let result = layout.add_row(&cells, false, buffer);
+    // A short record without a location is prose, and a full one is a row about something else.
+    if result == Err(SkipReason::EmptyUrl) && record.len() < names.len() { Err(SkipReason::MissingUrl) } else { result }
 }

@@ -1,149 +1,23 @@
-//! JSON objects, as lines of a JSONL file or as elements of the arrays in a document.
+//! JSON documents, whose arrays hold the entries.
 
-use std::borrow::Cow;
 use std::fmt;
 use std::io::{self, BufRead, BufReader, Read};
 use std::path::Path;
 
+use serde::Deserializer;
 use serde::de::{self, DeserializeSeed, IgnoredAny, MapAccess, SeqAccess, Visitor};
-use serde::{Deserialize, Deserializer};
 use serde_json::value::{RawValue, Value};
 
-use super::table::{Cell, ColumnLayout, KnownFeed, MAX_COLUMN_COUNT, Role, SAMPLE_ROW_COUNT};
+use super::object::{MispObject, ObjectParser, Parent, is_list_line, parse_cells};
+use super::stix;
+use super::table::{Cell, Export, Role};
 use crate::collector::{Collector, FileCollector};
 use crate::entry::{EntryBuffer, Fields, Position};
 use crate::error::quote_names;
 use crate::input::{RecordLimiter, count_newlines};
-use crate::location::trim_padding;
+use crate::location::{parse_location, trim_padding};
 use crate::settings::SettingHint;
-use crate::{ColumnName, FeedFormat, FeedSettings, ImportMode, RefusalReason, SkipReason};
-
-/// The column of MISP's CSV export that names an attribute's object.
-const OBJECT_NAME_KEY: &str = "object_name";
-const MAX_OBJECT_NAME_BYTES: usize = 64;
-/// Limits the prefix that the name of each nested member repeats.
-const MAX_PARENT_NAME_BYTES: usize = 64;
-/// The nested values of one object. Each takes a cell, which may be 50 times its size.
-const MAX_NESTED_VALUE_COUNT: usize = 100_000;
-
-/// A string that is borrowed unless it has escapes.
-#[derive(Deserialize)]
-struct Text<'a>(#[serde(borrow)] Cow<'a, str>);
-
-/// A MISP object. Its `name` may follow its attributes.
-#[derive(Deserialize)]
-struct MispObject {
-    name: Option<String>,
-    #[serde(default, rename = "Attribute", alias = "attribute")]
-    attributes: Vec<Box<RawValue>>,
-}
-
-struct CellVisitor;
-
-impl<'de> Visitor<'de> for CellVisitor {
-    type Value = Vec<Cell<'de>>;
-
-    fn expecting(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        formatter.write_str("an object")
-    }
-
-    fn visit_map<Members: MapAccess<'de>>(self, mut members: Members) -> Result<Self::Value, Members::Error> {
-        let mut cells = Vec::new();
-        while let Some(Text(key)) = members.next_key()? {
-            if matches!(&*key, "url" | "path" | "op" | "threat_type" | "detail") {
-                cells.push((key, members.next_value::<Option<Text<'_>>>()?.map(|text| text.0).unwrap_or_default()));
-                continue;
-            }
-            let json = members.next_value::<&RawValue>()?.get();
-            cells.push(match json.as_bytes() {
-                [b'"', ..] => (key, serde_json::from_str(json).map_or(json.into(), |Text(text)| text)),
-                b"null" | b"[]" | b"{}" => (key, "".into()),
-                // A MISP attribute search embeds the object in each of its attributes.
-                [b'{', ..] if key == "Object" => {
-                    let name = serde_json::from_str(json).ok().and_then(|MispObject { name, .. }| name);
-                    (OBJECT_NAME_KEY.into(), name.unwrap_or_default().into())
-                }
-                _ => (key, json.into()),
-            });
-        }
-        Ok(cells)
-    }
-}
-
-/// `object_name` is that of the MISP object that contains `text`, or empty.
-fn parse_cells<'a>(text: &'a str, object_name: &'a str) -> serde_json::Result<Vec<Cell<'a>>> {
-    let mut deserializer = serde_json::Deserializer::from_str(text);
-    let mut cells = deserializer.deserialize_map(CellVisitor)?;
-    cells.extend((!object_name.is_empty()).then(|| (OBJECT_NAME_KEY.into(), object_name.into())));
-    deserializer.end()?;
-    let is_nested = |(key, value): &&Cell<'_>| value.starts_with(['{', '[']) && Role::from_name(key) != Role::Detail;
-    if cells.iter().any(|cell| is_nested(&cell)) && KnownFeed::find(cells.iter().map(|(key, _)| &**key)).is_none() {
-        let mut nested_cells = Vec::new();
-        for (key, json) in cells.iter().filter(is_nested) {
-            // A string such as `[2001:db8::1]` has no members.
-            append_members(&format!(".{key}"), &serde_json::from_str(json).unwrap_or_default(), &mut nested_cells)?;
-        }
-        cells.append(&mut nested_cells);
-    }
-    Ok(cells)
-}
-
-/// Appends a cell for each value within `parent`, with a name such as `.meta.status` or `.tags.item`.
-fn append_members(parent_name: &str, parent: &Value, cells: &mut Vec<Cell<'_>>) -> serde_json::Result<()> {
-    let members = parent.as_object().into_iter().flatten().map(|(key, value)| (key.as_str(), value));
-    for (key, value) in members.chain(parent.as_array().into_iter().flatten().map(|value| ("item", value))) {
-        if cells.len() == MAX_NESTED_VALUE_COUNT {
-            return Err(de::Error::custom("object exceeds MAX_NESTED_VALUE_COUNT"));
-        }
-        let name = format!("{}.{key}", &parent_name[..parent_name.floor_char_boundary(MAX_PARENT_NAME_BYTES)]);
-        let text = match value {
-            Value::String(text) => text.clone(),
-            Value::Bool(_) | Value::Number(_) => value.to_string(),
-            Value::Array(elements) if !elements.is_empty() => "[...]".into(),
-            Value::Object(members) if !members.is_empty() => "{...}".into(),
-            _ => String::new(),
-        };
-        cells.push((name.clone().into(), text.into()));
-        append_members(&name, value, cells)?;
-    }
-    Ok(())
-}
-
-/// `objects` has the arguments of [`parse_cells`] for the first values of the file.
-pub(super) fn create_layout<'a>(
-    format: FeedFormat,
-    settings: &FeedSettings,
-    objects: impl Iterator<Item = (&'a str, &'a str)>,
-) -> Result<ColumnLayout, RefusalReason> {
-    let objects = objects.filter(|(text, _)| text.starts_with('{')).take(SAMPLE_ROW_COUNT);
-    let sample: Vec<_> = objects.flat_map(|(text, object_name)| parse_cells(text, object_name)).collect();
-    ColumnLayout::new(format, settings, &[], &sample)
-}
-
-/// Returns whether `cells` have a key of the list and update formats.
-fn is_list_line(cells: &[Cell<'_>]) -> bool {
-    let is_list_key = |key: &str| key == "op" || matches!(Role::from_name(key), Role::Operation | Role::ThreatType);
-    cells.iter().any(|(key, value)| !value.is_empty() && is_list_key(key))
-}
-
-pub(super) fn parse_object(
-    text: &str,
-    object_name: &str,
-    layout: &ColumnLayout,
-    buffer: &mut EntryBuffer,
-) -> Result<(), SkipReason> {
-    let cells = parse_cells(text, object_name).map_err(|_| SkipReason::InvalidJson)?;
-    let is_unknown_object = || !layout.has_stated_url_column() && !is_list_line(&cells);
-    let is_error_key = |key: &str| key.eq_ignore_ascii_case("error") || key.eq_ignore_ascii_case("errors");
-    if cells.iter().any(|(key, value)| is_error_key(key) && !value.is_empty()) && is_unknown_object() {
-        return Err(SkipReason::ErrorResponse);
-    }
-    // A delete with a misspelled `op` key must not list the URL that it was meant to remove.
-    if buffer.options.mode == ImportMode::Update && is_unknown_object() {
-        return Err(SkipReason::InvalidOperation);
-    }
-    layout.add_row(&cells, buffer)
-}
+use crate::{ColumnName, ColumnReport, FeedFormat, RefusalReason, SkipReason};
 
 /// The role of a value in a document.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -154,22 +28,35 @@ pub(super) enum Node {
     Entries,
     /// An array of [`MispObject`].
     MispObjects,
+    /// An array of exceptions, or an object with such arrays.
+    Exceptions,
 }
 
 impl Node {
-    /// Other keys are ignored: they may hold references, related events or an allowlist.
-    fn from_key(key: &str, array_key: Option<&str>) -> Option<Self> {
-        if let Some(path) = array_key {
-            let index = path.rsplit('.').position(|name| ColumnName::from(name).matches_name(key))?;
+    /// Returns the role of the member `key` of this node. Other keys may hold references or related events.
+    fn find_child(self, key: &str, array_key: Option<&str>) -> Option<Self> {
+        let is_key = |name| ColumnName::from(name).matches_name(key);
+        if let Some(index) = array_key.and_then(|path| path.rsplit('.').position(is_key))
+            && self != Self::Exceptions
+        {
             return Some(if index == 0 { Self::Entries } else { Self::Container });
         }
-        match key.to_ascii_lowercase().as_str() {
-            "response" | "event" => Some(Self::Container),
-            "object" => Some(Self::MispObjects),
-            "attribute" | "data" | "iocs" | "indicators" | "urls" | "domains" | "hosts" | "ips" | "deny"
-            | "denylist" | "blocklist" | "blacklist" => Some(Self::Entries),
-            // The exports of ThreatFox and URLhaus map each ID to an array.
-            _ => key.parse::<u64>().ok().map(|_| Self::Entries),
+        let name = key.to_ascii_lowercase().replace(['_', '-'], "");
+        let is_location_key = matches!(name.as_str(), "urls" | "domains" | "hosts" | "ips");
+        match ["urls", "domains", "hosts"].iter().find_map(|suffix| name.strip_suffix(suffix)).unwrap_or(&name) {
+            "allow" | "allowed" | "allowlist" | "allowlisted" | "whitelist" | "whitelisted" | "exceptions" => {
+                Some(Self::Exceptions)
+            }
+            _ if self == Self::Exceptions => is_location_key.then_some(self),
+            _ if array_key.is_some() => None,
+            _ => match name.as_str() {
+                "response" | "event" => Some(Self::Container),
+                "object" => Some(Self::MispObjects),
+                "attribute" | "objects" | "data" | "iocs" | "indicators" | "deny" | "denylist" | "blocklist"
+                | "blacklist" => Some(Self::Entries),
+                // The exports of ThreatFox and URLhaus map each ID to an array.
+                _ => (is_location_key || key.parse::<u64>().is_ok()).then_some(Self::Entries),
+            },
         }
     }
 }
@@ -186,15 +73,16 @@ pub(super) fn find_document_root(text: &str, is_format_stated: bool) -> Option<N
     }
     let line = text.lines().next().filter(|line| line.starts_with('{'))?;
     let has_more_lines = line.len() < text.len();
-    let is_document = match parse_cells(line, "") {
+    let is_document = match parse_cells(line, Parent::NONE) {
         // A lone object with other keys than an entry's is a response, and its `url` is a link to a help page.
         Ok(cells) => {
             let is_entry_cell =
                 |(key, value): &Cell<'_>| Role::from_name(key) <= Role::Detail && !value.starts_with(['[', '{']);
             let has_location =
                 cells.iter().any(|(key, value)| Role::from_name(key) <= Role::Value && !value.is_empty());
-            let is_entry = is_list_line(&cells) || (has_location && cells.iter().all(is_entry_cell));
-            !has_more_lines && !is_entry && KnownFeed::find(cells.iter().map(|(key, _)| &**key)).is_none()
+            let is_entry =
+                is_list_line(&cells) || stix::is_indicator(line) || (has_location && cells.iter().all(is_entry_cell));
+            !has_more_lines && !is_entry && Export::find(cells.iter().map(|(key, _)| &**key), None).is_none()
         }
         // Without an array, one incomplete line is an entry that is truncated or longer than `text`.
         Err(_) => is_truncated_object(line.as_bytes()) && (has_more_lines || line.contains('[')),
@@ -209,8 +97,8 @@ pub(super) fn is_truncated_object(line: &[u8]) -> bool {
     line.trim_ascii_start().starts_with(b"{") && (is_incomplete(line) || is_incomplete(&[line, b"0"].concat()))
 }
 
-/// An entry, and the name of the MISP object that contains it.
-type Element = (Position, Box<RawValue>, Box<str>);
+/// An entry, and what contains it.
+type Element = (Position, Box<RawValue>, Parent);
 
 /// Streams the entries, each an object or a URL string, of the document that starts at `first_line`.
 pub(super) fn parse_document(
@@ -226,23 +114,24 @@ pub(super) fn parse_document(
     }
     // Blank lines replace the skipped ones, so that line numbers stay correct.
     let text = io::repeat(b'\n').take(first_line - 1).chain(text);
-    let settings = &collector.options.settings;
-    let mut collector = collector.start_file(file, FeedFormat::Json, move |elements: &[Element]| {
-        let objects = elements.iter().map(|(_, value, object_name)| (value.get(), &**object_name));
-        let layout = create_layout(FeedFormat::Json, settings, objects)?;
-        Ok(move |element: &Element, buffer: &mut EntryBuffer| parse_element(element, &layout, buffer))
+    let options = collector.options;
+    let mut file_collector = collector.start_file(file, FeedFormat::Json, move |elements: &[Element]| {
+        let values = elements.iter().map(|(_, value, parent)| (value.get(), parent));
+        let parser = ObjectParser::new(FeedFormat::Json, options, values)?;
+        Ok(move |element: &Element, buffer: &mut EntryBuffer| parse_element(element, &parser, buffer))
     });
-    let array_key = settings.array_key.as_deref();
+    let array_key = options.settings.array_key.as_deref();
     let root = if array_key.is_some() { Node::Container } else { root };
     let limiter = RecordLimiter::default();
     limiter.start_record(1);
     let mut deserializer = serde_json::Deserializer::from_reader(limiter.wrap_reader(text));
     let mut document = Document {
-        collector: &mut collector,
+        collector: &mut file_collector,
         limiter: &limiter,
         array_key,
         has_entry_array: false,
-        other_keys: Vec::new(),
+        has_more_pages: false,
+        keys: ColumnReport::default(),
         refusal: None,
     };
     let result = NodeVisitor { document: &mut document, node: root }
@@ -254,24 +143,37 @@ pub(super) fn parse_document(
         None if limiter.is_at_end.get() => RefusalReason::Truncated { line: error.line() as u64 },
         None => RefusalReason::InvalidJson(error),
     })?;
-    if document.has_entry_array {
-        return collector.finish_file();
+    let Document { has_entry_array, has_more_pages, keys, .. } = document;
+    if !has_entry_array {
+        let hint = SettingHint::new("array_key", "KEY", "");
+        return Err(RefusalReason::NoEntryArray { keys: quote_names(keys.used.iter().chain(&keys.ignored)), hint });
     }
-    Err(RefusalReason::NoEntryArray {
-        keys: quote_names(document.other_keys),
-        hint: SettingHint::new("array_key", "KEY", ""),
-    })
+    file_collector.finish_file()?;
+    let summary = collector.files.last_mut().expect("finish_file adds a summary");
+    summary.ending.lacks_trailer = has_more_pages;
+    if keys != ColumnReport::default() {
+        summary.columns.get_or_insert_default().merge_report(keys);
+    }
+    Ok(())
 }
 
-fn parse_element((position, value, object_name): &Element, layout: &ColumnLayout, buffer: &mut EntryBuffer) {
+fn parse_element((position, value, parent): &Element, parser: &ObjectParser, buffer: &mut EntryBuffer) {
     buffer.position = *position;
     let result = if value.get().starts_with('"') {
-        let url = serde_json::from_str::<String>(value.get()).map_err(|_| SkipReason::InvalidJson);
-        url.and_then(|url| buffer.add_fields(&Fields { url: &url, ..Fields::default() }))
+        add_string(value, parent, buffer)
     } else {
-        parse_object(value.get(), object_name, layout, buffer)
+        parser.add_object(value.get(), parent, buffer)
     };
     buffer.record_result(result);
+}
+
+fn add_string(value: &RawValue, parent: &Parent, buffer: &mut EntryBuffer) -> Result<(), SkipReason> {
+    let url: String = serde_json::from_str(value.get()).map_err(|_| SkipReason::InvalidJson)?;
+    if parent.is_exception {
+        buffer.add_exception(&parse_location(&url)?, false);
+        return Err(SkipReason::Exception);
+    }
+    buffer.add_fields(&Fields { url: &url, ..Fields::default() })
 }
 
 struct Document<'a, 'b, 'c> {
@@ -279,8 +181,10 @@ struct Document<'a, 'b, 'c> {
     limiter: &'c RecordLimiter,
     array_key: Option<&'c str>,
     has_entry_array: bool,
-    /// The first keys that are ignored.
-    other_keys: Vec<String>,
+    /// Whether the document is a TAXII envelope with `"more": true`.
+    has_more_pages: bool,
+    /// The keys outside of the entries.
+    keys: ColumnReport,
     /// The cause of a visitor's error, which a serde error cannot carry.
     refusal: Option<RefusalReason>,
 }
@@ -296,17 +200,16 @@ impl Document<'_, '_, '_> {
     /// Queues the element at `index` of an array. The attributes of a MISP object have its position.
     fn push_element(&mut self, node: Node, value: Box<RawValue>, index: u64) -> Result<(), RefusalReason> {
         let position = Position { line: self.finish_value(&value), element_index: Some(index) };
-        let mut push_entry = |value: Box<RawValue>, object_name: &str| {
-            let byte_count = value.get().len() + object_name.len();
-            self.collector.push_item((position, value, object_name.into()), byte_count)
+        let mut push_entry = |value: Box<RawValue>, parent: &Parent| {
+            let byte_count = value.get().len();
+            self.collector.push_item((position, value, parent.clone()), byte_count)
         };
-        match (node == Node::MispObjects).then(|| serde_json::from_str(value.get())) {
-            Some(Ok(MispObject { name, attributes })) => {
-                let name = name.unwrap_or_default();
-                let name = &name[..name.floor_char_boundary(MAX_OBJECT_NAME_BYTES)];
-                attributes.into_iter().try_for_each(|value| push_entry(value, name))
+        match (node == Node::MispObjects).then(|| serde_json::from_str::<MispObject>(value.get())) {
+            Some(Ok(object)) => {
+                let parent = Parent::from_misp_object(&object);
+                object.attributes.into_iter().try_for_each(|value| push_entry(value, &parent))
             }
-            _ => push_entry(value, ""),
+            _ => push_entry(value, if node == Node::Exceptions { Parent::ALLOW_ARRAY } else { Parent::NONE }),
         }
     }
 }
@@ -333,14 +236,14 @@ impl<'de> Visitor<'de> for NodeVisitor<'_, '_, '_, '_> {
 
     fn visit_map<Members: MapAccess<'de>>(self, mut members: Members) -> Result<(), Members::Error> {
         while let Some(key) = members.next_key::<String>()? {
-            match Node::from_key(&key, self.document.array_key) {
+            let node = self.node.find_child(&key, self.document.array_key);
+            match node {
                 Some(node) => members.next_value_seed(NodeVisitor { document: self.document, node })?,
-                None => {
-                    members.next_value::<IgnoredAny>()?;
-                    if self.document.other_keys.len() < MAX_COLUMN_COUNT {
-                        self.document.other_keys.push(key);
-                    }
-                }
+                None if key == "more" => self.document.has_more_pages = members.next_value::<Value>()? == true,
+                None => drop(members.next_value::<IgnoredAny>()?),
+            }
+            if key.parse::<u64>().is_err() {
+                self.document.keys.add_column(&key, node.is_some() || key == "more");
             }
         }
         Ok(())
@@ -351,7 +254,7 @@ impl<'de> Visitor<'de> for NodeVisitor<'_, '_, '_, '_> {
             while elements.next_element_seed(NodeVisitor { document: self.document, node: self.node })?.is_some() {}
             return Ok(());
         }
-        self.document.has_entry_array = true;
+        self.document.has_entry_array |= self.node != Node::Exceptions;
         for element_index in 0.. {
             let Some(value) = elements.next_element()? else { break };
             if let Err(reason) = self.document.push_element(self.node, value, element_index) {
@@ -362,8 +265,16 @@ impl<'de> Visitor<'de> for NodeVisitor<'_, '_, '_, '_> {
         Ok(())
     }
 
-    // An error response has a message or `null` where the entries would be.
+    // An error response has a message, a code or `null` where the entries would be.
     fn visit_str<Error>(self, _: &str) -> Result<(), Error> {
+        Ok(())
+    }
+
+    fn visit_bool<Error>(self, _: bool) -> Result<(), Error> {
+        Ok(())
+    }
+
+    fn visit_u64<Error>(self, _: u64) -> Result<(), Error> {
         Ok(())
     }
 

@@ -4,7 +4,7 @@ use std::io::{BufRead, BufReader, Read};
 use std::path::Path;
 
 use super::adblock::Preprocessor;
-use super::table::ColumnLayout;
+use super::object::{ObjectParser, Parent};
 use super::{adblock, is_comment, json, plain_text};
 use crate::collector::Collector;
 use crate::entry::{EntryBuffer, Position};
@@ -40,12 +40,12 @@ pub(super) fn parse_lines(
         LineSyntax::Adblock { .. } => FeedFormat::Adblock,
         LineSyntax::PlainText { .. } => FeedFormat::Plain,
     };
-    let settings = &collector.options.settings;
+    let options = collector.options;
     let mut collector = collector.start_file(file, format, move |blocks: &[Block]| {
         let blocks = if format == FeedFormat::Jsonl { blocks } else { &[] };
         let lines = blocks.iter().flat_map(|block| block.bytes.split(|&byte| byte == b'\n')).flat_map(str::from_utf8);
-        let layout = json::create_layout(format, settings, lines.map(|line| (trim_padding(line), "")))?;
-        Ok(move |block: &Block, buffer: &mut EntryBuffer| parse_block(block, syntax, &layout, buffer))
+        let parser = ObjectParser::new(format, options, lines.map(|line| (trim_padding(line), Parent::NONE)))?;
+        Ok(move |block: &Block, buffer: &mut EntryBuffer| parse_block(block, syntax, &parser, buffer))
     });
     collector.has_title = matches!(syntax, LineSyntax::PlainText { has_title: true });
     let mut text = BufReader::new(text);
@@ -76,7 +76,7 @@ pub(super) fn parse_lines(
     }
 }
 
-fn parse_block(block: &Block, syntax: LineSyntax, layout: &ColumnLayout, buffer: &mut EntryBuffer) {
+fn parse_block(block: &Block, syntax: LineSyntax, parser: &ObjectParser, buffer: &mut EntryBuffer) {
     let mut preprocessor = block.preprocessor;
     for (line, bytes) in (block.first_line..).zip(block.bytes.split_inclusive(|&byte| byte == b'\n')) {
         buffer.position = Position::at_line(line);
@@ -85,7 +85,7 @@ fn parse_block(block: &Block, syntax: LineSyntax, layout: &ColumnLayout, buffer:
             buffer.record_result(Err(SkipReason::UnsupportedRule));
             continue;
         }
-        let result = parse_line(bytes, syntax, layout, buffer);
+        let result = parse_line(bytes, syntax, parser, buffer);
         if result.is_err() && !bytes.ends_with(b"\n") && json::is_truncated_object(bytes) {
             buffer.refuse_import(RefusalReason::Truncated { line });
         }
@@ -96,7 +96,7 @@ fn parse_block(block: &Block, syntax: LineSyntax, layout: &ColumnLayout, buffer:
 fn parse_line(
     bytes: &[u8],
     syntax: LineSyntax,
-    layout: &ColumnLayout,
+    parser: &ObjectParser,
     buffer: &mut EntryBuffer,
 ) -> Result<(), SkipReason> {
     let line = match str::from_utf8(bytes) {
@@ -115,7 +115,7 @@ fn parse_line(
     }
     match syntax {
         _ if is_comment(line) => Ok(()),
-        LineSyntax::Jsonl => json::parse_object(line, "", layout, buffer),
+        LineSyntax::Jsonl => parser.add_object(line, Parent::NONE, buffer),
         LineSyntax::PlainText { .. } => plain_text::parse_line(line, buffer),
         LineSyntax::Adblock { .. } if adblock::is_header(line) => Ok(()),
         LineSyntax::Adblock { has_header } if is_plain_entry(line, has_header) => plain_text::parse_line(line, buffer),

@@ -1,24 +1,16 @@
 //! Lines of URL, domain, wildcard and hosts lists.
 
-use super::table::{Role, Verdict, has_withdrawing_words, parse_threat_type};
+use super::table::{Role, Verdict, is_withdrawal, parse_threat_type};
 use super::{adblock, is_comment};
 use crate::entry::{EntryBuffer, Fields};
 use crate::location::{
     contains_any, has_private_address, is_ip_address, is_local_host, list_url_columns, parse_location, parse_url,
     remove_quotes, trim_padding,
 };
-use crate::{FeedFormat, Location, RefusalReason, SkipReason};
+use crate::{FeedFormat, Location, RefusalReason, SettingHint, SkipReason};
 
-/// The threat types of Safe Browsing and ThreatFox that are not ordinary words of a URL, as `payload` is.
-const THREAT_TYPE_LABELS: [&str; 7] = [
-    "SOCIAL_ENGINEERING",
-    "SOCIAL_ENGINEERING_EXTENDED_COVERAGE",
-    "UNWANTED_SOFTWARE",
-    "POTENTIALLY_HARMFUL_APPLICATION",
-    "botnet_cc",
-    "cc_skimming",
-    "payload_delivery",
-];
+/// The words of the vocabulary that are also ordinary words of a URL.
+const AMBIGUOUS_LABELS: [&str; 2] = ["other", "payload"];
 
 /// Returns whether `line` is a URL, a name or a hosts-file line.
 pub(super) fn is_entry(line: &str) -> bool {
@@ -90,13 +82,9 @@ pub(super) fn parse_line(line: &str, buffer: &mut EntryBuffer) -> Result<(), Ski
             buffer.add_location(&location)?;
             let is_one_url = quoted_value.is_some() || buffer.options.settings.format == Some(FeedFormat::Plain);
             let is_ambiguous = !is_one_url && (!is_word || contains_any(value, b",;|")) && has_column_delimiter(value);
-            if is_ambiguous {
-                buffer.add_fields(&parse_labeled_url(value).ok_or(SkipReason::PossibleColumns)?)
-            } else {
-                Ok(())
-            }
+            if is_ambiguous { add_labeled_url(value, buffer) } else { Ok(()) }
         }
-        Err(_) if value.starts_with('[') && Role::Category.parse_verdict(value) > Some(Verdict::Threat) => {
+        Err(_) if value.starts_with('[') && is_withdrawal(value.trim_matches(['[', ']'])) => {
             buffer.refuse_import(RefusalReason::AllowlistSection { line: buffer.position.line });
             Ok(())
         }
@@ -106,27 +94,24 @@ pub(super) fn parse_line(line: &str, buffer: &mut EntryBuffer) -> Result<(), Ski
     }
 }
 
-/// Reads `line` as a URL and further columns, if the first of those names a threat and none withdraws it.
+/// Lists the page at the start of `line`, if only a threat label and numbers follow it.
 ///
-/// Returns `None` for a host or directory, since the owner of one page on it can choose a name such as `,phishing`.
-fn parse_labeled_url(line: &str) -> Option<Fields<'_>> {
-    [',', ';', '|', ' '].into_iter().find_map(|delimiter| {
-        let (url, remainder) = line.split_once(delimiter)?;
-        let labels = || remainder.split(delimiter).map(trim_padding).filter(|label| !label.is_empty());
-        // In `/a,b,phishing` the URL may be `/a,b`.
-        let label = labels().next()?;
-        let is_threat = |text: &str| Role::Category.parse_verdict(text) == Some(Verdict::Threat);
-        // A space also separates the words of one remark, as in `false positive` or `not confirmed`.
-        let mut pairs = labels().zip(labels().skip(1)).map(|(first, second)| [first, second].concat());
-        let threat_type = parse_threat_type(label);
-        let names_threat = Verdict::from_value(label) == Some(Verdict::Threat) || THREAT_TYPE_LABELS.contains(&label);
-        let is_labeled = names_threat
-            && labels().chain([remainder]).all(is_threat)
-            && pairs.all(|pair| is_threat(&pair))
-            && !has_withdrawing_words(remainder);
-        let is_page = !has_column_delimiter(url) && parse_url(url).is_ok_and(|url| !url.is_directory());
-        (is_labeled && is_page).then(|| Fields { url, threat_type, ..Fields::default() })
-    })
+/// A host or directory refuses the file, since the owner of one page on it can choose a name such as `,phishing`.
+fn add_labeled_url(line: &str, buffer: &mut EntryBuffer) -> Result<(), SkipReason> {
+    let columns = [',', ';', '|', ' '].into_iter().find_map(|delimiter| {
+        let mut fields = line.split(delimiter).map(trim_padding).filter(|field| !field.is_empty());
+        let (text, label) = (fields.next()?, fields.next()?);
+        let is_label = Verdict::from_value(label) == Some(Verdict::Threat) && !AMBIGUOUS_LABELS.contains(&label);
+        let url = parse_url(text).ok().filter(|_| is_label && !has_column_delimiter(text))?;
+        (!fields.any(|field| field.contains(char::is_alphabetic))).then_some((text, url.is_directory(), label))
+    });
+    let (url, is_directory, label) = columns.ok_or(SkipReason::PossibleColumns)?;
+    if is_directory {
+        let hint = SettingHint::new("url_column", "1", "");
+        buffer.refuse_import(RefusalReason::LabeledDirectory { line: buffer.position.line, hint });
+        return Ok(());
+    }
+    buffer.add_fields(&Fields { url, threat_type: parse_threat_type(label), ..Fields::default() })
 }
 
 /// Removes a comment that starts after whitespace: `#`, or `;`, `!` or `//` as a word.

@@ -3,7 +3,6 @@
 use std::collections::BTreeMap;
 
 use blindlist_feed::import_files;
-use blindlist_url::CanonicalUrl;
 use serde::Deserialize;
 
 use super::*;
@@ -29,12 +28,9 @@ fn import_case(directory: &str, name: &str) -> Result<Import, ImportError> {
 }
 
 fn assert_expectation(name: &str, import: &Import, expectation: &Expectation) {
-    let hashes = get_hashes(import);
     for (urls, expected) in [(&expectation.listed, true), (&expectation.not_listed, false)] {
         for url in urls {
-            let expressions = CanonicalUrl::parse(url.as_bytes()).unwrap().get_expressions();
-            let is_listed = expressions.iter().any(|expression| hashes.contains(&hash_expression(expression)));
-            assert_eq!(is_listed, expected, "case={name} url={url}");
+            assert_eq!(is_url_listed(import, url), expected, "case={name} url={url}");
         }
     }
 }
@@ -55,9 +51,12 @@ fn irregular_feeds_list_the_expected_urls_or_are_refused_with_the_cause() {
         ("csv-no-header.csv", "no CSV header"),
         ("csv-reference-link.csv", "name different sites"),
         ("dnsmasq.conf", "dnsmasq format"),
+        ("category-negates-other-threat.csv", "--row-filter category="),
+        ("label-after-host.txt", "--url-column 1"),
+        ("report-text-read-as-table.txt", "mostly unreadable"),
         ("rpz.txt", "RPZ format"),
     ]);
-    let directories = [("misreads", 23), ("tables", 15)].map(|(directory, case_count)| {
+    let directories = [("misreads", 23), ("tables", 15), ("sources", 13)].map(|(directory, case_count)| {
         let expectations = read_expectations(directory);
         assert_eq!(expectations.len(), case_count);
         expectations.into_iter().map(move |(name, expectation)| (directory, name, expectation))

@@ -99,14 +99,14 @@ fn jsonl_keeps_fields_and_skips_invalid_lines() {
     let lines = [
         &serialize_line(&detail).unwrap(),
         &serialize_line(&"x".repeat(201)).unwrap(),
-        r#"{"url":"b.test","threat_type":"spam"}"#,
+        r#"{"url":"b test","threat_type":"malware"}"#,
         r#"{"threat_type":"malware"}"#,
         r#"{"url":"b.test"} trailing"#,
         "b.test",
     ];
     let import = import_list(lines.join("\n") + &format!("\n{}", lines[0]).repeat(2));
     assert_eq!(import.changes, [create_upsert("a.test/", ThreatType::Unwanted, &detail)]);
-    let expected = [(2, DetailTooLong), (3, InvalidThreatType), (4, MissingUrl), (5, InvalidJson), (6, InvalidJson)];
+    let expected = [(2, DetailTooLong), (3, InvalidUrl), (4, MissingUrl), (5, InvalidJson), (6, InvalidJson)];
     assert_eq!(get_skipped_lines(&import), expected);
 }
 

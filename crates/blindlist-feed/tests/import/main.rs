@@ -9,7 +9,9 @@ mod records;
 mod refusals;
 mod saved_forms;
 mod settings;
+mod stix;
 mod updates;
+mod values;
 
 use std::collections::BTreeSet;
 use std::io::Write;
@@ -17,7 +19,7 @@ use std::path::{Path, PathBuf};
 
 use blindlist_feed::{Import, ImportError, ImportMode, ImportOptions, RefusalReason, SkipReason, import_readers};
 use blindlist_table::{Change, Record, ThreatType};
-use blindlist_url::hash_expression;
+use blindlist_url::{CanonicalUrl, hash_expression};
 
 fn create_options(mode: ImportMode) -> ImportOptions {
     ImportOptions::new(mode, 1_000_000)
@@ -42,6 +44,16 @@ fn get_refusal(content: impl AsRef<[u8]>) -> RefusalReason {
 
 fn get_hashes(import: &Import) -> BTreeSet<[u8; 32]> {
     import.changes.iter().map(Change::hash).collect()
+}
+
+/// Answers as a client does.
+fn is_url_listed(import: &Import, url: &str) -> bool {
+    let url = CanonicalUrl::parse(url.as_bytes()).unwrap();
+    let expressions = url.get_expressions();
+    let is_matched = |text: &&str| expressions.iter().any(|expression| expression == text);
+    let exceptions = || import.exceptions.iter().map(|exception| &*exception.expression).filter(is_matched);
+    let mut entries = import.expressions.iter().map(|entry| &**entry).filter(is_matched);
+    entries.any(|entry| !exceptions().any(|exception| url.is_entry_cancelled(entry, exception)))
 }
 
 fn get_skipped_lines(import: &Import) -> Vec<(u64, SkipReason)> {

@@ -41,6 +41,11 @@ fn record_lists_its_narrowest_location() {
         ("type,value,comment", "domain,a.test,https://a.test/x", Ok("a.test/")),
         ("ioc_type,ioc_value", "ip:port,192.0.2.1:443", Ok("192.0.2.1/")),
         ("url,ip", "https://a.test/x,192.0.2.1", Ok("a.test/x")),
+        ("subdomain,domain", "user,b.test", Err(NameWithoutDot)),
+        ("ip,host", "192.0.2.1,Sample Hosting", Ok("192.0.2.1/")),
+        ("url,domain", "none,a.test", Err(NameWithoutDot)),
+        ("type,value", "wallet,0a1b", Err(UnsupportedIndicator)),
+        ("type,value,to_ids", "github-repository,a.test/x,1", Err(UnsupportedIndicator)),
         ("domain,ip", ",192.0.2.1", Ok("192.0.2.1/")),
         ("Indicator,Data,Notes", "url_path,hxxp://a[.]test/x,", Ok("a.test/x")),
         ("geo.country,url", "ZZ,a.test/x", Ok("a.test/x")),
@@ -73,14 +78,13 @@ fn ambiguous_table_is_refused_with_a_setting_that_imports_it() {
         ("uri,url", "a.test/x,b.test/yz", r#"url_column = "uri""#, "a.test/x"),
         ("host,resource", "a.test,/x", r#"path_column = "resource""#, "a.test/x"),
         ("domain,landing page", "a.test,https://a.test/x", r#"url_column = "landing_page""#, "a.test/x"),
-        ("source_ip,source_url,type", "192.0.2.1,a.test/x,mass", r#"url_column = "source_url""#, "a.test/x"),
+        ("source_ip,source_url,type", "192.0.2.1,a.test/x,url", r#"url_column = "source_url""#, "a.test/x"),
         ("备注,网址", "x,a.test", r#"url_column = "网址""#, "a.test/"),
         ("id,$(site)", "1,a.test", r#"url_column = "site""#, "a.test/"),
         ("url,label", "a.test,1\nb.test,0", r#"row_filter = ["label=1"]"#, "a.test/"),
         ("url,status", "a.test,New\nb.test,disputed", r#"row_filter = ["status=new"]"#, "a.test/"),
         ("url,confirmed", "a.test,x\nb.test,", r#"row_filter = ["confirmed=x"]"#, "a.test/"),
         ("url,valid_until", "a.test,\nb.test,2020-01-01", r#"row_filter = ["valid_until="]"#, "a.test/"),
-        ("subdomain,domain", ",a.test\nuser,b.test", r#"row_filter = ["subdomain="]"#, "a.test/"),
         ("url,review", "a.test,\nb.test,False-Positive", r#"row_filter = ["review="]"#, "a.test/"),
     ] {
         for feed in format_table(names, rows) {
@@ -94,12 +98,12 @@ fn ambiguous_table_is_refused_with_a_setting_that_imports_it() {
 }
 
 #[test]
-fn ambiguous_row_below_the_sample_is_skipped() {
-    let rows = "a.test,,confirmed\n".repeat(1000) + "b.test,/x,confirmed\nc.test,,disputed";
-    for feed in format_table("host,resource,status", &rows) {
-        let import = import_list(feed);
-        assert_expressions(&import, &["a.test/"]);
-        assert!(import.skipped.iter().map(|entry| entry.reason).eq([UnnamedPath, UnknownVerdict]));
+fn ambiguous_row_below_the_sample_is_refused() {
+    for (row, hint) in [("b.test,/x,confirmed", "--path-column resource"), ("c.test,,disputed", "--row-filter status=")]
+    {
+        for feed in format_table("host,resource,status", &("a.test,,confirmed\n".repeat(1100) + row)) {
+            assert!(get_refusal(feed).to_string().contains(hint), "{row}");
+        }
     }
 }
 
@@ -113,7 +117,6 @@ fn withdrawn_row_cancels_other_rows_in_either_order() {
         ("blocked", "true true false", false),
         ("false_positive", "no yes", false),
         ("status", "confirmed confirmed false_positive", false),
-        ("DeleteDate", "2026-05-01 ", true),
         ("to_ids", "0 1", true),
     ] {
         let mut rows: Vec<_> = values.split(' ').map(|value| format!("a.test,{value}")).collect();
@@ -133,18 +136,6 @@ fn withdrawn_row_cancels_other_rows_in_either_order() {
 }
 
 #[test]
-fn negated_threat_is_not_listed() {
-    for value in ["not phishing", "Non-Malicious", "NotPhishing", "no_threat", "Not a scam site", "no longer malware"] {
-        for name in ["category", "threat_type", "status", "meta.category"] {
-            assert_eq!(import_record(&format!("url,{name}"), &format!("a.test,{value}")), Err(NotAThreat), "{value}");
-        }
-        assert!(get_refusal(format!("url,note\na.test,{value}\n")).to_string().contains("--row-filter note="));
-    }
-    assert!(get_refusal("url,category\na.test,not ransomware\n").to_string().contains("--row-filter category="));
-    assert_expressions(&import_list("url,category,note\na.test,notable phishing,no comment\n"), &["a.test/"]);
-}
-
-#[test]
 fn nested_member_withdraws_its_row() {
     let format_feeds = |member: &str| {
         let listed = r#"{"url":"a.test","meta":{"false_positive":false,"url":"c.test"},"threat":{"type":"kit"}}"#;
@@ -154,7 +145,7 @@ fn nested_member_withdraws_its_row() {
     for member in [
         r#""meta":{"false_positive":true}"#,
         r#""a":{"b":{"active":false}}"#,
-        r#""reviews":[{"category":"not phishing"}]"#,
+        r#""reviews":[{"category":"false positive"}]"#,
     ] {
         for import in format_feeds(member).map(import_list) {
             assert_expressions(&import, &["a.test/"]);
@@ -190,6 +181,57 @@ fn misp_object_is_recognised_in_each_layout() {
                 (expected_count, 1 - expected_count),
                 "{feed}"
             );
+        }
+    }
+}
+
+#[test]
+fn attribute_of_a_deleted_misp_object_lists_nothing_and_cancels_nothing() {
+    let [deleted, shared] =
+        ["a.test", "b.test"].map(|host| format!(r#""type":"domain","value":"{host}","to_ids":true"#));
+    for flag in ["true", "\"1\"", "1"] {
+        let object = format!(r#""name":"domain-ip","deleted":{flag}"#);
+        for feed in [
+            format!(
+                r#"{{"Attribute":[{{{shared}}}],"Object":[{{"Attribute":[{{{deleted}}},{{{shared}}}],{object}}}]}}"#
+            ),
+            format!(r#"{{"response":{{"Attribute":[{{{shared}}},{{{deleted},"Object":{{{object}}}}}]}}}}"#),
+        ] {
+            assert_expressions(&import_list(feed), &["b.test/"]);
+        }
+    }
+}
+
+#[test]
+fn allow_array_holds_exceptions() {
+    for (allow, settings) in [
+        (r#""whitelist":["docs.a.test","b.test"]"#, ""),
+        (r#""Allowed-Domains":["docs.a.test","b.test"]"#, "array_key = 'deny'"),
+        (r#""allow":{"domains":["docs.a.test","b.test"]}"#, ""),
+        (r#""allowlist":[{"domain":"docs.a.test"},{"domain":"b.test"}]"#, ""),
+    ] {
+        let import =
+            import_with_settings(format!(r#"{{"deny":["a.test","b.test"],{allow},"fuzzy":[]}}"#), settings).unwrap();
+        assert_expressions(&import, &["a.test/"]);
+        assert!(is_url_listed(&import, "www.a.test") && !is_url_listed(&import, "docs.a.test/x"), "{allow}");
+        assert_eq!(import.files[0].columns.as_ref().unwrap().ignored, ["fuzzy"]);
+    }
+    assert!(matches!(get_refusal(r#"{"whitelist":["a.test"]}"#), RefusalReason::NoEntryArray { .. }));
+}
+
+#[test]
+fn cert_polska_layouts_list_the_domains_that_are_not_deleted() {
+    let rows = "1,a.test,2026-05-01,2026-05-02\n2,b.test,2026-05-01,2026-05-02\n3,a.test,2026-05-03,";
+    let actions = "1,a.test,9,block\n2,b.test,9,block\n1,a.test,9,unblock\n2,b.test,9,unblock\n3,a.test,9,block";
+    for (names, rows) in [
+        ("RegisterPositionId,DomainAddress,InsertDate,DeleteDate", rows),
+        ("PozycjaRejestru,AdresDomeny,DataWpisu,DataWykreslenia", rows),
+        ("RegisterPositionId,DomainAddress,ActionTime,ActionType", actions),
+    ] {
+        let [csv, json] = format_table(names, rows);
+        for import in [csv.replace(',', "\t"), json].map(import_list) {
+            assert_eq!(import.changes, [create_upsert("a.test/", ThreatType::Phishing, "")], "{names}");
+            assert_eq!(import.files[0].columns.as_ref().unwrap().preset.as_deref(), Some("cert_polska"));
         }
     }
 }

@@ -130,7 +130,7 @@ fn table_without_a_url_column_is_not_read_as_urls() {
     ] {
         assert!(matches!(get_refusal(content), AmbiguousTable { .. }), "{content}");
     }
-    assert!(matches!(get_refusal("ioc,type\nhttps://a.test/x,phishing\n"), NoValidEntry { line: 2, .. }));
+    assert_expressions(&import_list("ioc,type\nhttps://a.test/x,phishing\n"), &["a.test/x"]);
     let titled_list = "Blocked sites, January\nhttps://a.test/x,y\nhttps://b.test/\nhttps://c.test/\n";
     assert_expressions(&import_list(titled_list), &["a.test/x,y", "b.test/", "c.test/"]);
     assert_expressions(&import_list("\"https://a.test/x,y\"\n"), &["a.test/x,y"]);
@@ -167,6 +167,14 @@ fn error_text_that_names_a_host_is_refused() {
     let reason = get_refusal(r#"[{"error":{"code":429},"url":"https://feed.test/plans"}]"#);
     assert!(matches!(reason, NoValidEntry { reason: SkipReason::ErrorResponse, .. }));
     assert!(matches!(get_refusal("a.test\nb.test\n<!DOCTYPE html>\n"), Html));
+}
+
+#[test]
+fn sentence_with_commas_is_no_header() {
+    let table = "It sends its name, hostname, version\nIt asks a.test, b.test, c.test\n";
+    for content in [format!("{}{table}", "Prose\n".repeat(12)), format!("{table}{}", "Prose\n".repeat(2))] {
+        assert!(matches!(get_refusal(&content), MostlyUnreadable { .. }), "{content}");
+    }
 }
 
 #[test]

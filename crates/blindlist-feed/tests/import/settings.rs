@@ -18,11 +18,22 @@ fn settings_select_the_format_columns_and_rows() {
         ("Report\nseen,site\n1,a.test\n", "url_column = 2", &["a.test/"]),
         ("# seen,site\n1,a.test\n", "url_column = 'Site'", &["a.test/"]),
         (statuses, "row_filter = ['status=new, Pending']", &["a.test/", "b.test/"]),
-        (statuses, "row_filter = ['status!=pending']", &["a.test/"]),
+        (statuses, "row_filter = ['status!=pending', 'status=new']", &["a.test/"]),
+        (statuses, "ignored_columns = [2]", &["a.test/", "b.test/", "c.test/"]),
+        ("url,note\na.test,\"x, y\"\nb.test,x\n", r#"row_filter = ['note="x, y",z']"#, &["a.test/"]),
+        (
+            "url,Befund\na.test,Betrug\nb.test,Betrug\nb.test,Fehlalarm\n",
+            "withdrawal_filter = ['befund=fehlalarm']",
+            &["a.test/"],
+        ),
+        ("url,removed_at\na.test,\nb.test,1.2.26\n", "withdrawal_filter = ['removed_at!=']", &["a.test/"]),
+        (r#"[{"url":"a.test","tags":["x","kit"]},{"url":"b.test"}]"#, "row_filter = ['tags.item=kit']", &["a.test/"]),
+        (r#"[{"url":"a.test","http":{"status":200}}]"#, "ignored_columns = ['http']", &["a.test/"]),
+        ("url,url_status\na.test,unknown\n", "preset = 'urlhaus'", &["a.test/"]),
         (statuses, "row_filter = ['status=*']", &["a.test/", "b.test/", "c.test/"]),
         ("url,action\na.test,block\nb.test,block\nb.test,unblock\n", "row_filter = ['action=block']", &["a.test/"]),
-        (indicators, "url_column = 'value'", &["a.test/"]),
-        (indicators, "row_filter = ['type!=md5']", &["a.test/"]),
+        (indicators, "url_column = 'value'\nrow_filter = ['type=domain']", &["a.test/"]),
+        (indicators, "row_filter = ['type!=c2 server']", &["a.test/"]),
         (indicators, "row_filter = ['type=domain,c2 server']", &["a.test/", "b.test/"]),
         (r#"[{"url":"a.test"},{"url":"b.test","end":1}]"#, "row_filter = ['end=']", &["a.test/"]),
         (r#"{"domains":["b.test"],"page":{"items":["a.test"]}}"#, "array_key = 'page.items'", &["a.test/"]),
@@ -49,6 +60,9 @@ fn missing_or_mismatched_settings_refuse_the_file() {
         ("192.0.2.1 scanner\n", "", "--url-column 1"),
         ("[block]\na.test\n[Whitelist]\nb.test\n", "", "line 3 starts a section"),
         ("hash,notes\n0a1b,invoice.doc\n", "", "--url-column COLUMN"),
+        ("id,url\n1,a.test\n", "withdrawal_filter = ['state=x']", r#"column "state" that is missing"#),
+        ("id,url\n1,a.test\n", "preset = 'cert_polska'", "preset cert_polska is missing"),
+        (r#"[{"id":1,"references":[{"url":"https://report.test/1"}]}]"#, "", "--url-column COLUMN"),
         ("a.test\n", "format = 'json'", "is not JSON"),
         ("<html>\na.test\n", "format = 'plain'", "HTML"),
     ] {
@@ -92,4 +106,15 @@ fn stated_format_needs_no_trailer() {
             expected
         );
     }
+}
+
+#[test]
+fn serialized_settings_are_read_back_unchanged() {
+    let text = r#"format = "plain"
+        preset = "cert_polska"
+        url_column = 2
+        row_filter = ['a=', 'b!="x, ""y""",z']
+        conflict_winner = "last_row""#;
+    let settings: FeedSettings = toml::from_str(text).unwrap();
+    assert_eq!(toml::from_str(&toml::to_string(&settings).unwrap()), Ok(settings));
 }

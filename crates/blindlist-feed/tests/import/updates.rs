@@ -58,6 +58,36 @@ fn misspelled_delete_lists_nothing() {
 }
 
 #[test]
+fn update_refuses_a_field_without_effect() {
+    let first_lines = serialize_lines(&[ListLine::new_delete("b.test/")]).repeat(1100);
+    for (operation, name, value) in [("upsert", "ttl", "5"), ("upsert", "priority", "0"), ("delete", "until", "[1]")] {
+        let line = format!(r#"{{"op":"{operation}","url":"a.test/","threat_type":"phishing","{name}":{value}}}"#);
+        for update in [line.clone(), first_lines.clone() + &line] {
+            let message = import_update(&update).unwrap_err().to_string();
+            assert!(message.contains(&format!("--ignored-columns {name}")), "{message}");
+            let mut options = create_options(ImportMode::Update);
+            options.settings.ignored_columns = vec![name.into()];
+            assert!(get_hashes(&import_with_options(&update, &options).unwrap()).contains(&hash_expression("a.test/")));
+        }
+    }
+    let message = get_refusal(r#"{"url":"a.test/","threat_type":"phishing","ttl":5}"#).to_string();
+    assert!(message.contains(r#"column "ttl" may withdraw or limit"#), "{message}");
+}
+
+#[test]
+fn exported_line_is_an_entry_or_an_exception() {
+    let exception = r#"{"url":"a.test/x","exception":true,"hash":"00","sources":["allow"],"first_listed":7}"#;
+    let entry = r#"{"url":"b.test/","threat_type":"malware","hash":"00","sources":["a.txt"],"first_listed":7}"#;
+    for (import, expected) in
+        [(import_update(exception).unwrap(), &[][..]), (import_list(format!("{exception}\n{entry}")), &["b.test/"])]
+    {
+        assert_expressions(&import, expected);
+        assert!(import.exceptions.iter().map(|exception| &*exception.expression).eq(["a.test/x"]));
+        assert_eq!(import.skipped, []);
+    }
+}
+
+#[test]
 fn plain_feed_is_an_update_of_upserts() {
     assert_eq!(import_update("a.test\n").unwrap().changes, [create_upsert("a.test/", ThreatType::Other, "")]);
 }

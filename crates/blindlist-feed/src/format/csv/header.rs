@@ -79,6 +79,14 @@ impl Header {
             Some(Self::new(line, delimiter, names, record.iter().position(is_location)?))
         })
     }
+
+    /// Returns numbered columns for the delimiter that the most `rows` have.
+    pub fn infer_from_some_rows(rows: &[(u64, &str)]) -> Option<Self> {
+        let count_rows = |delimiter: &u8| rows.iter().filter(|(_, text)| text.as_bytes().contains(delimiter)).count();
+        let delimiter = b" ,;|\t".iter().copied().max_by_key(count_rows)?;
+        let column_count = rows.iter().map(|(_, text)| split_record(text, delimiter).len()).max()?;
+        (column_count > 1).then(|| Self::new(0, delimiter, vec![String::new(); column_count], 0))
+    }
 }
 
 fn is_location(field: impl AsRef<str>) -> bool {

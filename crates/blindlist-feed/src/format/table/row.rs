@@ -1,218 +1,230 @@
 //! Turns one CSV record or JSON object into an entry.
 
+mod location;
+
 use std::borrow::Cow;
-use std::cell::LazyCell;
-use std::cmp::Reverse;
 
-use blindlist_url::CanonicalUrl;
+use super::vocabulary::{IndicatorType, Keyword, Verdict, is_withdrawal, parse_flag, parse_threat_type};
+use super::{CONTAINER_VALUES, Cell, Column, ColumnLayout, Role, meets_condition};
+use crate::cancellations::Doubt;
+use crate::entry::{EntryBuffer, Fields};
+use crate::error::{quote_name, quote_names};
+use crate::location::{contains_any, parse_location, trim_padding};
+use crate::settings::SettingHint;
+use crate::{ConflictWinner, FeedFormat, ImportMode, Preset, RefusalReason, SkipReason};
 
-use super::vocabulary::{Keyword, Verdict, is_location_type, is_url_type, parse_threat_type, parse_time};
-use super::{Cell, ColumnLayout, Role};
-use crate::entry::{EntryBuffer, Fields, RowTime};
-use crate::location::{contains_any, parse_location, parse_url, trim_padding};
-use crate::{FeedFormat, ImportMode, SkipReason};
-
-/// The MISP objects whose name and address attributes are parts of a URL.
-const URL_OBJECTS: [&str; 4] = ["url", "http-request", "phishing", "shortened-link"];
-
-/// The MISP objects whose `domain` attribute is an indicator by itself.
-const DOMAIN_OBJECTS: [&str; 4] = ["domain-ip", "ip-port", "domain-crawled", "whois"];
-
-/// Why a row is skipped.
-pub(super) struct RowError<'a> {
-    pub reason: SkipReason,
-    /// The column that makes the row ambiguous.
-    pub column: Option<&'a str>,
+/// Why a row has no entry.
+enum RowError {
+    Skipped(SkipReason),
+    /// The row refuses its file, with this cause and remedy.
+    Ambiguous(String, SettingHint),
 }
 
-impl From<SkipReason> for RowError<'_> {
+impl From<SkipReason> for RowError {
     fn from(reason: SkipReason) -> Self {
-        Self { reason, column: None }
+        Self::Skipped(reason)
     }
 }
 
-pub(super) struct Row<'a> {
+struct Row<'a> {
     /// The last value of each role that is not empty.
     values: [&'a str; Role::Ignored as usize],
     verdict: Verdict,
-    location: Cow<'a, str>,
+    /// The name and value of the first cell that neither the vocabulary nor a filter explains.
+    undeclared_cell: Option<(&'a str, &'a str)>,
+    /// Whether a `Type` says that the indicator is no location.
+    is_other_type: bool,
+    /// The role, name and value of the cells that may hold a location or a path.
+    candidates: Vec<(Role, &'a str, &'a str)>,
 }
 
 impl<'a> Row<'a> {
     fn get_value(&self, role: Role) -> &'a str {
         self.values[role as usize]
     }
-
-    /// Returns whether the row is a MISP attribute that holds, or may hold, only the host of a URL.
-    fn is_url_part(&self) -> bool {
-        let (name, relation) = (self.get_value(Role::ObjectName), self.get_value(Role::ObjectRelation));
-        let is_url = || relation.contains("url") || is_url_type(self.get_value(Role::Type));
-        (matches!(relation, "host" | "domain") && !DOMAIN_OBJECTS.contains(&name))
-            || (URL_OBJECTS.contains(&name) && !is_url())
-    }
 }
 
 impl ColumnLayout {
-    pub fn add_row(&self, cells: &[Cell<'_>], buffer: &mut EntryBuffer) -> Result<(), SkipReason> {
-        let row = self.read_row(cells).map_err(|error| error.reason).inspect_err(|reason| {
-            if *reason == SkipReason::UnknownVerdict
-                && let Some(refusal) = self.find_doubtful_clause(cells, buffer.position.line)
-            {
-                buffer.refuse_import(refusal);
+    /// With `is_exception`, the row is an element of an allow array.
+    pub fn add_row(&self, cells: &[Cell<'_>], is_exception: bool, buffer: &mut EntryBuffer) -> Result<(), SkipReason> {
+        let result = self.read_row(cells, buffer).and_then(|row| {
+            if !is_exception {
+                return self.apply_row(cells, &row, buffer);
             }
-        })?;
-        let time = self.read_time(cells, row.verdict > Verdict::Threat);
-        if row.verdict > Verdict::Threat {
-            if row.verdict > Verdict::Inactive {
-                buffer.cancel_entries(&parse_location(&row.location)?, time);
-            }
-            // In an update this is a delete under a misnamed `op` column, which deletes nothing.
-            let is_delete = row.verdict == Verdict::Removal && buffer.options.mode == ImportMode::Update;
-            return Err(if is_delete { SkipReason::InvalidOperation } else { SkipReason::NotAThreat });
-        }
-        if self.format == FeedFormat::Csv && !row.location.is_ascii() && row.location.contains('\u{fffd}') {
-            return Err(SkipReason::InvalidUtf8);
-        }
-        let threat_type = parse_threat_type(row.get_value(Role::ThreatType));
-        let first_index = buffer.entries.len();
-        let result = buffer.add_fields(&Fields {
-            url: &row.location,
-            operation: row.get_value(Role::Operation),
-            threat_type: threat_type.or(self.feed.and_then(|feed| feed.threat_type)),
-            detail: row.get_value(Role::Detail),
-            description: row.get_value(Role::Description),
-            is_list_line: self.format == FeedFormat::Jsonl
-                && !self.has_stated_url_column()
-                && !row.get_value(Role::ThreatType).is_empty(),
-            is_html_escaped: self.feed.is_some_and(|feed| feed.columns[1] == "phishid"),
+            buffer.add_exception(&parse_location(&self.select_location(&row)?)?, false);
+            Err(SkipReason::Exception.into())
         });
-        let listing_times = buffer.entries[first_index..].iter().filter_map(|entry| Some((entry.hash, time?)));
-        buffer.exceptions.listing_times.extend(listing_times);
-        result
+        match result {
+            Ok(()) => Ok(()),
+            Err(RowError::Skipped(reason)) => Err(reason),
+            Err(RowError::Ambiguous(cause, hint)) => {
+                let cause = format!("line {}: {cause}", buffer.position.line);
+                let columns = quote_names(cells.iter().map(|(name, _)| name));
+                buffer.refuse_import(RefusalReason::AmbiguousTable { cause, columns, hint: Some(hint) });
+                Ok(())
+            }
+        }
     }
 
-    /// Returns the latest time that a withdrawal may have, or the earliest of a listing, if every time column has one in
-    /// the same notation.
-    fn read_time(&self, cells: &[Cell<'_>], is_withdrawal: bool) -> Option<RowTime> {
-        let times = self.time_columns.iter().map(|column| {
-            let (_, value) = cells.iter().find(|(name, _)| name == column)?;
-            parse_time(trim_padding(value), is_withdrawal)
-        });
-        times.reduce(|left, right| {
-            let (left, right) = left.zip(right).filter(|(left, right)| left.0 == right.0)?;
-            Some(if is_withdrawal { left.max(right) } else { left.min(right) })
-        })?
-    }
-
-    pub(super) fn read_row<'a>(&self, cells: &'a [Cell<'_>]) -> Result<Row<'a>, RowError<'a>> {
-        let is_selected = self.settings.row_filter.iter().all(|condition| {
-            let cell = cells.iter().find(|(name, _)| condition.column.matches_name(name));
-            condition.matches_value(cell.map_or("", |(_, value)| trim_padding(value)))
-        });
-        let mut row = Row { values: [""; _], verdict: Verdict::Threat, location: "".into() };
-        let mut unknown_verdict_column = None;
-        // The cells that may hold a location or a path.
-        let mut candidates = Vec::new();
+    fn read_row<'a>(&self, cells: &'a [Cell<'_>], buffer: &mut EntryBuffer) -> Result<Row<'a>, RowError> {
+        let report = self.get_report(buffer);
+        let mut row = Row {
+            values: [""; _],
+            verdict: Verdict::Threat,
+            undeclared_cell: None,
+            is_other_type: false,
+            candidates: Vec::new(),
+        };
         for (index, (name, text)) in cells.iter().enumerate() {
-            let (role, value) = match self.get_role(index, name, is_selected) {
+            let column = self.get_column(index, name);
+            if let Cow::Owned(column) = &column {
+                column.add_to_report(report);
+            }
+            let (role, value) = match column.role {
                 Role::Ignored => continue,
                 Role::Detail => (Role::Detail, &**text),
-                Role::Url if is_path(text) => (Role::Path, trim_padding(text)),
+                Role::Url if location::is_path(text) => (Role::Path, trim_padding(text)),
                 role => (role, trim_padding(text)),
             };
-            match role.parse_verdict(value) {
-                // These flags describe one report of the location, of which a file may have several.
-                Some(Verdict::Benign)
-                    if role >= Role::PositiveFlag
-                        && (self.feed.is_some() || Keyword::new(name).as_str() == "toids") =>
-                {
-                    row.verdict = row.verdict.max(Verdict::Inactive);
+            if self.is_strict && role >= Role::Restriction && !column.is_filtered && !value.is_empty() {
+                let cause = format!("an update has no field {}, so it would have no effect", quote_name(name));
+                return Err(RowError::Ambiguous(cause, SettingHint::new("ignored_columns", name, "")));
+            }
+            if !column.conditions.iter().any(|condition| !condition.is_negated && condition.has_value(value)) {
+                let verdict = self.read_verdict(&column, value);
+                row.is_other_type |= role == Role::Type && self.is_other_type(value);
+                row.verdict = row.verdict.max(verdict.unwrap_or(Verdict::Threat));
+                let is_excluded = column.conditions.iter().any(|condition| condition.has_value(value));
+                if verdict.is_none() && !is_excluded {
+                    row.undeclared_cell.get_or_insert((name, value));
                 }
-                Some(verdict) => row.verdict = row.verdict.max(verdict),
-                None if !is_selected && role.is_unselected_withdrawal(value) => row.verdict = Verdict::Benign,
-                None => unknown_verdict_column = unknown_verdict_column.or(Some(&**name)),
             }
             if !value.is_empty() {
                 row.values[role as usize] = value;
             }
-            if role.is_location() || role == Role::Type || (role == Role::Unknown && contains_any(value, b"/")) {
-                candidates.push((role, &**name, value));
+            if role.is_location() || (role == Role::Unknown && contains_any(value, b"/")) {
+                row.candidates.push((role, name, value));
             }
-        }
-        // A row that the filter rejects may still cancel another.
-        if !is_selected && row.verdict <= Verdict::Inactive {
-            return Err(SkipReason::RowFilter.into());
-        }
-        row.location = self.select_location(&row, &candidates)?;
-        // The other columns of a delete give its reason.
-        if is_selected && row.get_value(Role::Operation).eq_ignore_ascii_case("delete") {
-            row.verdict = Verdict::Threat;
-        } else if row.verdict == Verdict::Threat && unknown_verdict_column.is_some() {
-            return Err(RowError { reason: SkipReason::UnknownVerdict, column: unknown_verdict_column });
         }
         Ok(row)
     }
 
-    /// Returns the narrowest location of `row`, if its other `candidates` agree with it.
-    fn select_location<'a>(
-        &self,
-        row: &Row<'a>,
-        candidates: &[(Role, &'a str, &'a str)],
-    ) -> Result<Cow<'a, str>, RowError<'a>> {
-        let locations = || candidates.iter().filter(|(role, ..)| role.is_location());
-        let narrowest = locations().min_by_key(|(role, _, value)| (value.is_empty(), *role, Reverse(value.len())));
-        let &(role, _, value) = narrowest.ok_or(SkipReason::MissingUrl)?;
-        let is_typed = role == Role::Indicator && candidates.iter().any(|(role, ..)| *role == Role::Type);
-        if value.is_empty() {
-            return Err(SkipReason::EmptyUrl.into());
-        } else if is_typed && !is_location_type(row.get_value(Role::Type)) {
-            return Err(SkipReason::UnsupportedIndicator.into());
-        } else if row.is_url_part() {
-            return Err(SkipReason::UrlPart.into());
-        }
-        // MISP writes `host|port` and `domain|ip`.
-        let is_pair = role == Role::Indicator && !value.contains('/');
-        let location = if is_pair { value.split('|').next().unwrap_or(value) } else { value };
-        let url = LazyCell::new(|| parse_url(location));
-        for &(other_role, name, other) in locations().filter(|(_, _, other)| *other != value) {
-            let Ok(other) = parse_url(other) else { continue };
-            let is_hosting_address =
-                other.has_ip_host() && other_role >= Role::Host && matches!(role, Role::Url | Role::Indicator);
-            if !is_hosting_address && url.as_ref().is_ok_and(|url| !is_covered(url, &other)) {
-                return Err(RowError { reason: SkipReason::ConflictingFields, column: Some(name) });
-            }
-        }
-        let (path, query) = (row.get_value(Role::Path), row.get_value(Role::Query));
-        let host = location.trim_end_matches('/');
-        let has_path = LazyCell::new(|| host.split("://").any(|text| text.contains('/')));
-        let has_query = !query.is_empty() && self.columns.iter().any(|column| column.role == Role::Path);
-        if (has_query || !path.is_empty()) && !*has_path {
-            let path = path.trim_start_matches('/');
-            let separator = if query.is_empty() || query.starts_with('?') { "" } else { "?" };
-            return Ok(format!("{host}/{path}{separator}{query}").into());
-        }
-        let is_narrower = |value: &str| {
-            let is_on_host = |other: CanonicalUrl| url.as_ref().is_ok_and(|url| is_covered(&other, url));
-            parse_url(value).is_ok_and(|other| other.path_and_query() != "/" && is_on_host(other))
+    /// Returns what `value` says about its row, or `None` if it is not in the vocabulary of its `column`.
+    fn read_verdict(&self, column: &Column, value: &str) -> Option<Verdict> {
+        let is_empty = matches!(value, "" | "-");
+        // These flags describe one report of the location, of which a file may have several.
+        let is_report_flag = || self.export.is_some() || Keyword::from_name(&column.name).as_str() == "toids";
+        let from_flag = |is_threat| match is_threat {
+            true => Verdict::Threat,
+            false if is_report_flag() => Verdict::Inactive,
+            false => Verdict::Benign,
         };
-        let unnamed_path = candidates.iter().find(|&&(other_role, _, value)| {
-            (other_role == Role::Unknown && role > Role::Link && !is_typed && value.len() > 1 && !*has_path)
-                && (is_path(value) || (!self.has_stated_url_column() && is_narrower(value)))
-        });
-        match unnamed_path {
-            Some(&(_, name, _)) => Err(RowError { reason: SkipReason::UnnamedPath, column: Some(name) }),
-            None => Ok(location.into()),
+        match column.role {
+            Role::Type | Role::ThreatType | Role::Status if !is_empty && !CONTAINER_VALUES.contains(&value) => {
+                let is_type = || self.export.is_some() || IndicatorType::from_value(value).is_some();
+                let is_listing = || {
+                    (column.role == Role::Type && is_type())
+                        || self.export.is_some_and(|export| export.is_listing_value(value))
+                };
+                Verdict::from_value(value).or_else(|| is_listing().then_some(Verdict::Threat))
+            }
+            Role::EndTime if !is_empty && parse_flag(value) != Some(false) => Some(Verdict::Inactive),
+            Role::Exception if !is_empty => parse_flag(value).map(|_| Verdict::Threat),
+            Role::PositiveFlag => parse_flag(value).map(from_flag),
+            Role::NegativeFlag if !is_empty => parse_flag(value).map(|is_set| from_flag(!is_set)),
+            Role::Restriction | Role::Unknown if is_withdrawal(value) => column.is_filtered.then_some(Verdict::Benign),
+            Role::Restriction if !column.is_filtered && !is_empty && parse_flag(value) != Some(false) => None,
+            _ => Some(Verdict::Threat),
         }
     }
-}
 
-pub(super) fn is_path(text: &str) -> bool {
-    text.starts_with('/') && !text.starts_with("//")
-}
+    /// A preset's feed has too many types to name them.
+    fn is_other_type(&self, value: &str) -> bool {
+        IndicatorType::from_value(value).map_or(self.export.is_some(), |kind| kind == IndicatorType::Other)
+    }
 
-/// Returns whether `other` is `url`, or its host or a parent domain, apart from a leading `www.`.
-fn is_covered(url: &CanonicalUrl, other: &CanonicalUrl) -> bool {
-    let subdomain = url.host().strip_suffix(other.host().trim_start_matches("www."));
-    subdomain.is_some_and(|subdomain| subdomain.is_empty() || subdomain.ends_with('.'))
-        && ["/", url.path_and_query()].contains(&other.path_and_query())
+    fn apply_row(&self, cells: &[Cell<'_>], row: &Row<'_>, buffer: &mut EntryBuffer) -> Result<(), RowError> {
+        let is_selected = self.settings.row_filter.iter().all(|condition| meets_condition(cells, condition));
+        let is_withdrawn = self.settings.withdrawal_filter.iter().any(|condition| meets_condition(cells, condition));
+        let verdict = if is_withdrawn { Verdict::Benign } else { row.verdict };
+        if !is_selected && verdict <= Verdict::Inactive {
+            // The row may be a withdrawal, which matters only if another row lists its entry.
+            if let Some((name, value)) = row.undeclared_cell.filter(|_| verdict == Verdict::Threat)
+                && let Ok(text) = self.select_location(row)
+                && let Ok(location) = parse_location(&text)
+            {
+                buffer.add_doubt(&location, Doubt::RejectedValue { column: name.into(), value: value.into() });
+            }
+            return Err(SkipReason::RowFilter.into());
+        }
+        let text = self.select_location(row)?;
+        if self.format == FeedFormat::Csv && !text.is_ascii() && text.contains('\u{fffd}') {
+            return Err(SkipReason::InvalidUtf8.into());
+        }
+        // The status of a delete gives its reason.
+        if !(is_selected && row.get_value(Role::Operation).eq_ignore_ascii_case("delete")) {
+            if verdict > Verdict::Threat {
+                return Err(self.withdraw_row(&text, verdict, buffer).into());
+            } else if let Some((name, value)) = row.undeclared_cell {
+                let is_type = row.get_value(Role::Type) == value;
+                parse_location(&text)
+                    .map_err(|reason| if is_type { SkipReason::UnsupportedIndicator } else { reason })?;
+                return Err(self.describe_undeclared_value(name, value));
+            } else if parse_flag(row.get_value(Role::Exception)) == Some(true) {
+                buffer.add_exception_row(&parse_location(&text)?);
+                return Ok(());
+            }
+        }
+        Ok(self.list_row(&text, row, buffer)?)
+    }
+
+    fn list_row(&self, text: &str, row: &Row<'_>, buffer: &mut EntryBuffer) -> Result<(), SkipReason> {
+        let threat_type = parse_threat_type(row.get_value(Role::ThreatType));
+        let first_index = buffer.entries.len();
+        let result = buffer.add_fields(&Fields {
+            url: text,
+            operation: row.get_value(Role::Operation),
+            threat_type: threat_type.or(self.export.and_then(|export| export.threat_type)),
+            detail: row.get_value(Role::Detail),
+            description: row.get_value(Role::Description),
+            is_list_line: self.format == FeedFormat::Jsonl && !self.has_stated_url_column() && threat_type.is_some(),
+            is_html_escaped: self.export.is_some_and(|export| export.preset == Preset::Phishtank),
+        });
+        if let Some(winner @ (ConflictWinner::FirstRow | ConflictWinner::LastRow)) = self.settings.conflict_winner {
+            let hashes = buffer.entries[first_index..].iter().map(|entry| entry.hash);
+            buffer.cancellations.add_listings(hashes, winner);
+        }
+        result
+    }
+
+    /// Returns the reason with which the row is skipped.
+    fn withdraw_row(&self, text: &str, verdict: Verdict, buffer: &mut EntryBuffer) -> SkipReason {
+        if verdict > Verdict::Inactive {
+            let location = match parse_location(text) {
+                Ok(location) => location,
+                Err(reason) => return reason,
+            };
+            buffer.cancellations.add_withdrawals(location.list_hashes(), buffer.position);
+            if self.has_time_column && self.settings.conflict_winner.is_none() {
+                buffer.add_doubt(&location, Doubt::UnorderedWithdrawal);
+            }
+        }
+        // In an update this is a delete under a misnamed `op` column, which deletes nothing.
+        let is_delete = verdict == Verdict::Removal && buffer.options.mode == ImportMode::Update;
+        if is_delete { SkipReason::InvalidOperation } else { SkipReason::NotAThreat }
+    }
+
+    fn describe_undeclared_value(&self, name: &str, value: &str) -> RowError {
+        let column = self.get_column(0, name);
+        let effect = if column.role == Role::Restriction { "may withdraw or limit" } else { "may withdraw" };
+        let cause = format!(
+            "column {} {effect} rows, and its value {} has no declared meaning (`row_filter` names the values that list \
+             an entry, with `*` for any; `withdrawal_filter` those that withdraw it; `ignored_columns` a column without \
+             effect); its first rows have {}",
+            quote_name(name),
+            quote_name(value),
+            quote_names(&column.first_values)
+        );
+        RowError::Ambiguous(cause, SettingHint::new("row_filter", name, "=VALUES_TO_LIST"))
+    }
 }

@@ -1,0 +1,121 @@
+//! The objects of STIX 2.0 and 2.1, as in a bundle or a TAXII envelope. Only an indicator's pattern lists anything.
+
+mod pattern;
+
+use std::time::SystemTime;
+
+use blindlist_url::hash_expression;
+use serde::Deserialize;
+
+use super::table::{is_withdrawal, parse_threat_type};
+use crate::cancellations::IndicatorVersion;
+use crate::entry::{EntryBuffer, Fields};
+use crate::{ColumnReport, SkipReason};
+
+/// The fields of [`StixObject`].
+const USED_KEYS: [&str; 11] = [
+    "type",
+    "id",
+    "modified",
+    "revoked",
+    "valid_from",
+    "valid_until",
+    "pattern",
+    "pattern_type",
+    "indicator_types",
+    "labels",
+    "name",
+];
+
+#[derive(Default, Deserialize)]
+#[serde(default)]
+struct StixObject {
+    #[serde(rename = "type")]
+    kind: String,
+    id: Option<String>,
+    modified: Option<String>,
+    revoked: Option<bool>,
+    valid_from: Option<String>,
+    valid_until: Option<String>,
+    pattern: Option<String>,
+    /// STIX 2.0 has none.
+    pattern_type: Option<String>,
+    indicator_types: Option<Vec<String>>,
+    labels: Option<Vec<String>>,
+    name: Option<String>,
+}
+
+/// Returns whether `text` is a STIX indicator.
+pub(super) fn is_indicator(text: &str) -> bool {
+    serde_json::from_str(text).is_ok_and(|object: StixObject| object.kind == "indicator" && object.pattern.is_some())
+}
+
+/// Returns whether `text` is any STIX object, whose `id` starts with its `type`.
+pub(super) fn is_object(text: &str) -> bool {
+    let has_identifier = |object: StixObject| object.id.is_some_and(|id| id.starts_with(&(object.kind + "--")));
+    serde_json::from_str(text).is_ok_and(has_identifier) || is_indicator(text)
+}
+
+/// Returns the report for indicators with `keys`. `is_filtered` tells whether a filter names a key.
+pub(super) fn create_report<'a>(
+    keys: impl Iterator<Item = &'a str>,
+    is_filtered: impl Fn(&str) -> bool,
+) -> ColumnReport {
+    let mut report = ColumnReport { preset: Some("stix".into()), ..ColumnReport::default() };
+    keys.for_each(|key| report.add_column(key, USED_KEYS.contains(&key) || is_filtered(key)));
+    report
+}
+
+/// `exclusion` is the reason for which the filters of the settings exclude the object.
+pub(super) fn add_object(
+    text: &str,
+    exclusion: Option<SkipReason>,
+    buffer: &mut EntryBuffer,
+) -> Result<(), SkipReason> {
+    let object: StixObject = serde_json::from_str(text).map_err(|_| SkipReason::InvalidJson)?;
+    if object.kind != "indicator" {
+        return Err(SkipReason::UnsupportedIndicator);
+    }
+    let first_index = buffer.entries.len();
+    let result = exclusion.map_or_else(|| add_indicator(&object, buffer), Err);
+    if let Some(id) = &object.id {
+        let rank = (object.revoked == Some(true), parse_time(&object.modified).ok().flatten());
+        let hashes = buffer.entries[first_index..].iter().map(|entry| entry.hash).collect();
+        buffer.cancellations.versions.push(IndicatorVersion { id: hash_expression(id), rank, hashes });
+    }
+    result
+}
+
+fn add_indicator(indicator: &StixObject, buffer: &mut EntryBuffer) -> Result<(), SkipReason> {
+    let labels = || indicator.indicator_types.iter().chain(&indicator.labels).flatten();
+    if indicator.revoked == Some(true) || labels().any(|label| is_withdrawal(label)) {
+        buffer.may_be_empty = true;
+        return Err(SkipReason::NotAThreat);
+    }
+    let is_stix_pattern = indicator.pattern_type.as_deref().is_none_or(|name| name == "stix");
+    let pattern = indicator.pattern.as_deref().filter(|_| is_stix_pattern).ok_or(SkipReason::UnsupportedPattern)?;
+    let values = pattern::list_values(pattern).ok_or(SkipReason::UnsupportedPattern)?;
+    if values.is_empty() {
+        return Err(SkipReason::UnsupportedIndicator);
+    }
+    let (start, end, now) =
+        (parse_time(&indicator.valid_from)?, parse_time(&indicator.valid_until)?, buffer.options.now);
+    let future_times = [start, end].into_iter().flatten().filter(|time| *time > now);
+    buffer.next_change_time = future_times.chain(buffer.next_change_time).min();
+    if start.is_some_and(|start| now < start) || end.is_some_and(|end| end <= now) {
+        buffer.may_be_empty = true;
+        return Err(SkipReason::OutsideValidity);
+    }
+    let threat_type = labels().find_map(|label| parse_threat_type(label));
+    let description = indicator.name.as_deref().unwrap_or_default();
+    for url in &values {
+        let result = buffer.add_fields(&Fields { url, threat_type, description, ..Fields::default() });
+        buffer.record_result(result);
+    }
+    Ok(())
+}
+
+/// STIX requires RFC 3339 in UTC.
+fn parse_time(text: &Option<String>) -> Result<Option<SystemTime>, SkipReason> {
+    text.as_deref().map(humantime::parse_rfc3339_weak).transpose().map_err(|_| SkipReason::InvalidTime)
+}
