@@ -1,4 +1,3 @@
-# expected-failure: 2340
 # seconds: 20
 """PRI9 (bug 2340): after a change of network, links have a new port.
 

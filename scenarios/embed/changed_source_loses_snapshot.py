@@ -1,7 +1,6 @@
 """PRE8, PRE9: an agent with a healthy state directory keeps its prefilter there, and reports no storage_fault.
 
-The first mirror is slow, so filter_source is changed. The previous connection writes to the same store for two check timeouts.
-When its download ends it deletes the snapshot of the new connection, which then saves no further version.
+The first mirror is slow, so filter_source is changed. The first download must not delete the snapshot of the second.
 --control restarts the agent with the new source instead.
 """
 
@@ -24,7 +23,7 @@ def test_storage(directory):
     else:
         agent.reload_config(cluster.client_file, [fast.url])
     assert wait_until(agent.is_protected, 40)
-    # The slow download ends, and then the previous connection stops.
+    # The slow download would end meanwhile.
     time.sleep(70)
     for index in range(3):
         version = cluster.publish_update([f"later-{index}.test"])

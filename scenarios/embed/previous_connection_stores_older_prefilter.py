@@ -1,6 +1,6 @@
 """PRE4, PRE8: a slow mirror of an agent without links is replaced during a download, as in bug 517.
 
-When that download ends, the previous connection replaces the stored prefilter by its older one.
+When that download ends, it replaces the stored prefilter by an older one.
 After a restart without a network, a URL is no longer suspected. --control lets that download fail.
 """
 

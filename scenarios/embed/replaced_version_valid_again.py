@@ -1,10 +1,8 @@
 """CLI11: the remaining validity of a cached result is 0 once its version is replaced.
 
-After a restore from a backup, and after a move to another generation, it is positive for a result that is now wrong.
+After a restore from a backup it is positive for a result that is now wrong.
 --control publishes the URL in the same history instead.
 """
-
-import time
 
 from common import IS_CONTROL, Client, Cluster, print_log, run_test, wait_until
 
@@ -28,20 +26,7 @@ def test_validity(directory):
     assert wait_until(lambda: client.check_url(URL)["verdict"] == "listed", 40)
     restore_validity_ms = client.get_remaining_validity(cached["version"])
     print_log(f"restore: cached={cached} current={client.check_url(URL)} validity_ms={restore_validity_ms}")
-    if IS_CONTROL:
-        return restore_validity_ms > 0
-
-    cached = client.check_url(f"other-{URL}")
-    successor = Cluster(f"{directory}/g2/cluster", "--set generation.number=2", base_port=15000)
-    version = successor.publish_update([f"other-{URL}"])
-    while version < client.get_status()["version"]:
-        version = successor.publish_update([f"filler-{version}.test"])
-    client.update_config(successor.client_file)
-    assert wait_until(lambda: client.check_url(f"other-{URL}")["verdict"] == "listed", 40)
-    time.sleep(3)
-    move_validity_ms = client.get_remaining_validity(cached["version"])
-    print_log(f"move: cached={cached} current={client.check_url(f'other-{URL}')} validity_ms={move_validity_ms}")
-    return restore_validity_ms > 0 or move_validity_ms > 0
+    return restore_validity_ms > 0
 
 
 run_test(test_validity)

@@ -1,7 +1,6 @@
-"""CLI5, CLI6, PRE4: a client without links returns to an older prefilter when a second change of configuration takes over.
+"""CLI5, CLI6, PRE4: a client without links returns to an older prefilter after a second change of configuration.
 
 The agent's filter_mirrors change twice within two check timeouts (10 minutes in fleet). All mirrors are current.
-The second candidate downloads once and then waits, while updates reach only the active connection.
 --control leaves out the second change.
 """
 
@@ -12,7 +11,8 @@ from common import IS_CONTROL, Agent, Cluster, Mirror, print_log, run_test, wait
 
 def test_takeover(directory):
     cluster = Cluster(f"{directory}/cluster")
-    sources = [Mirror(cluster.filter_directory, port).url for port in [8001, 8002, 8003]]
+    mirrors = [Mirror(cluster.filter_directory, port) for port in [8001, 8002, 8003]]
+    sources = [mirror.url for mirror in mirrors]
     agent = Agent(
         f"{directory}/agent",
         cluster.client_file,
@@ -21,7 +21,7 @@ def test_takeover(directory):
     )
     assert wait_until(lambda: agent.check_url("listed-1.example").get("suspected"), 20)
     agent.reload_config(cluster.client_file, sources[:2])
-    assert wait_until(lambda: "answering from" in agent.read_log(), 10)
+    assert wait_until(lambda: mirrors[1].requests, 10)
     if not IS_CONTROL:
         agent.reload_config(cluster.client_file, sources)
     time.sleep(3)

@@ -1,7 +1,7 @@
 """CLI5, CLI8: blindlist_update_config does not block, and a fetcher may wait for any thread but the one that stops the client.
 
-Cancelling a move joins the download thread of the new generation. If start_fetch waits for a mutex that the caller of
-blindlist_update_config holds, both threads deadlock. --control releases the mutex before the call.
+If start_fetch waits for a mutex that the caller of blindlist_update_config holds, the call must still return.
+--control releases the mutex before the call.
 """
 
 import ctypes
@@ -11,8 +11,7 @@ from common import IS_CONTROL, LIBRARY, Client, Cluster, Fetcher, StartFetch, pr
 
 
 def test_update(directory):
-    old = Cluster(f"{directory}/g1")
-    new = Cluster(f"{directory}/g2", "--set generation.number=2", base_port=15000)
+    cluster = Cluster(f"{directory}/g1")
     network_mutex, is_fetch_waiting = threading.Lock(), threading.Event()
 
     def start_fetch(context, request, fetch):
@@ -27,27 +26,22 @@ def test_update(directory):
         LIBRARY.blindlist_write_fetch_body(fetch, body, ctypes.c_size_t(len(body)))
         LIBRARY.blindlist_finish_fetch(fetch, 0)
 
-    client = Client(
-        old.client_file, ["http://mirror.invalid/g{generation}/filters"], fetcher=Fetcher(None, StartFetch(start_fetch))
-    )
-    assert wait_until(client.is_protected, 30)
-
-    def reverse_move():
+    def update_during_fetch():
         with network_mutex:
-            is_fetch_waiting.clear()
-            client.update_config(new.client_file)
+            fetcher = Fetcher(None, StartFetch(start_fetch))
+            clients.append(Client(cluster.client_file, ["http://mirror.invalid/g{generation}/filters"], fetcher=fetcher))
             assert is_fetch_waiting.wait(10)
             if not IS_CONTROL:
-                client.update_config(old.client_file)
-        if IS_CONTROL:
-            client.update_config(old.client_file)
+                clients[0].update_config(cluster.client_file)
+        clients[0].update_config(cluster.client_file)
 
-    thread = threading.Thread(target=reverse_move, daemon=True)
+    clients = []
+    thread = threading.Thread(target=update_during_fetch, daemon=True)
     thread.start()
     thread.join(30)
     assert is_fetch_waiting.is_set()
     print_log(f"is_blocked_after_30_seconds={thread.is_alive()}")
-    return thread.is_alive()
+    return thread.is_alive() or not wait_until(clients[0].is_protected, 30)
 
 
 run_test(test_update)

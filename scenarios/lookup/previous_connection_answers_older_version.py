@@ -1,5 +1,5 @@
-"""ANS4: after a change of filter_source, the previous connection answers its queued checks from its own version, although the new
-one has answered from a newer version. A URL is `not_listed` in N + 1, and then `listed` in N. --control keeps the first mirror current."""
+"""ANS4: after a change of filter_source, checks that were queued before it are answered from an older version than later ones.
+A URL is `not_listed` in N + 1, and then `listed` in N. --control keeps the first mirror current."""
 
 import os
 import signal
@@ -27,7 +27,7 @@ def test_takeover():
     text = open("agent-0/agent.toml").read()
     open("agent-0/agent.toml", "w").write(text.replace("../mirror", "../cluster/filters"))
     agent.process.send_signal(signal.SIGHUP)
-    assert wait_until(lambda: "answering from" in open("agent-0/log").read(), 30, 0.05)
+    assert wait_until(lambda: agent.get_details()["filter_version"] == version, 30, 0.05)
     time.sleep(0.1)
     threads += [start_thread(check_host, f"listed-{index}.example") for index in range(5)]
     for thread in threads:

@@ -1,4 +1,3 @@
-# expected-failure: 209
 """CLI17: plain_safe_browsing_port_taken.py with a `safe_browsing_address` above port 1023."""
 
 import runpy

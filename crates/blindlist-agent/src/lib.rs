@@ -9,19 +9,22 @@ mod safe_browsing;
 mod status;
 
 use std::num::NonZeroU32;
+use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
+use std::process::Command;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use blindlist_api::ProcessName;
 use blindlist_api::config::{AgentFile, format_restart_warning, list_changed_keys, read_toml};
-use blindlist_client::{Client, ClientConfig, ClientOptions, read_clock};
+use blindlist_client::{Client, ClientConfig, ClientOptions, StartError, read_clock};
 
 use self::canary::Canary;
 pub use self::native_messaging::relay_messages;
 pub use self::safe_browsing::FIND_PATH;
+use self::safe_browsing::{InheritedSocket, Listener};
 use blindlist_service::{Service, StatusSource};
 
 /// Without a `SIGHUP`, the configuration is read this often, or once in a tick if that is longer.
@@ -41,22 +44,16 @@ pub fn run_agent(arguments: Arguments) -> Result<()> {
     backlog::fix_mmap_threshold();
     let file = AgentFile::read(&arguments.config)?;
     let (config, initial_file) = (read_client_config(&file)?, file.clone());
-    let listener = safe_browsing::open_listener(file.safe_browsing_address)?;
-    let service = Service::new(ProcessName::Agent, &[], file.partition_file)?;
+    let mut listener = Listener::open(&file)?;
+    let inherited_socket = listener.as_mut().and_then(Listener::take_inherited_socket);
+    let service = Service::new(ProcessName::Agent, &[], file.partition_file.clone())?;
     let reload_flag = Arc::new(AtomicBool::new(false));
     let (handler_flag, main_thread) = (Arc::clone(&reload_flag), std::thread::current());
     service.handle_reload(move || {
         handler_flag.store(true, Ordering::Relaxed);
         main_thread.unpark();
     })?;
-    let options = ClientOptions {
-        state_directory: file.state_directory.or_else(|| std::env::var_os("STATE_DIRECTORY").map(PathBuf::from)),
-        filter_sources: file.filter_source.into_iter().chain(file.filter_mirrors).collect(),
-        bind_address: file.bind_address,
-        disable_links: file.disable_links,
-        proxy: file.proxy.clone(),
-        ..ClientOptions::default()
-    };
+    let options = create_client_options(&file);
     let start_client = |options| {
         let (counters, partition) = service.get_driver_state();
         Client::start_in_daemon(&config, options, counters, partition)
@@ -96,6 +93,11 @@ pub fn run_agent(arguments: Arguments) -> Result<()> {
         let is_requested = reload_flag.swap(false, Ordering::Relaxed);
         let error = match reload_config(&clients, &arguments.config, &initial_file) {
             Ok(keys) => format_restart_warning(&keys),
+            Err(error) if matches!(error.downcast_ref(), Some(StartError::NeedsNewClient)) => {
+                tracing::info!("restarting: {error}");
+                drop((client, canary_client));
+                return restart_process(inherited_socket);
+            }
             Err(error) => Some(format!("kept the previous configuration: {error:#}")),
         };
         if let Some(error) = error.as_ref().filter(|_| is_requested || error != reload_error) {
@@ -105,12 +107,32 @@ pub fn run_agent(arguments: Arguments) -> Result<()> {
     }
 }
 
+fn create_client_options(file: &AgentFile) -> ClientOptions {
+    let default_directory = || std::env::var_os("STATE_DIRECTORY").map(PathBuf::from);
+    ClientOptions {
+        state_directory: file.state_directory.clone().or_else(default_directory),
+        filter_sources: file.filter_source.iter().chain(&file.filter_mirrors).cloned().collect(),
+        bind_address: file.bind_address,
+        disable_links: file.disable_links,
+        proxy: file.proxy.clone(),
+        ..ClientOptions::default()
+    }
+}
+
+/// Starts the same command line in this process, since the APIs and their limits follow from the client's deployment.
+fn restart_process(socket: Option<InheritedSocket>) -> Result<()> {
+    let mut arguments = std::env::args_os();
+    let mut command = Command::new(arguments.next().context("the command line has no program")?);
+    socket.iter().try_for_each(|socket| socket.pass_to_command(&mut command))?;
+    Err(command.args(arguments).exec()).context("cannot restart the agent")
+}
+
 fn read_client_config(file: &AgentFile) -> Result<ClientConfig> {
     let config: ClientConfig = read_toml(&file.client_file)?;
     let has_prefilter = config.trust.generation.get_unverified().prefilter_bits.is_some();
     ensure!(
         !has_prefilter || file.filter_source.is_some(),
-        "the generation has a prefilter, so filter_source is required"
+        "the deployment has a prefilter, so filter_source is required"
     );
     Ok(config)
 }
@@ -120,7 +142,7 @@ fn reload_config(clients: &[&Client], config_path: &Path, initial_file: &AgentFi
     let file = AgentFile::read(config_path)?;
     let config = read_client_config(&file)?;
     let changed_keys = list_changed_keys(initial_file, &file, &["client_file", "filter_source", "filter_mirrors"]);
-    let sources = Vec::from_iter(file.filter_source.into_iter().chain(file.filter_mirrors));
+    let sources = create_client_options(&file).filter_sources;
     clients.iter().try_for_each(|client| client.update_config(&config, Some(sources.clone())))?;
     Ok(changed_keys)
 }

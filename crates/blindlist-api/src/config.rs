@@ -24,8 +24,10 @@ pub struct AgentFile {
     pub client_file: PathBuf,
     /// The Unix socket that takes checks.
     pub api_socket: PathBuf,
-    /// The loopback address of the Safe Browsing API. Any user can take a port from 1024. The default is none.
+    /// The loopback address of the Safe Browsing API. A port from 1024 needs a certificate. The default is none.
     pub safe_browsing_address: Option<SocketAddr>,
+    /// A PEM chain and its private key, with which the Safe Browsing API uses HTTPS.
+    pub safe_browsing_certificate_file: Option<PathBuf>,
     /// How long a Safe Browsing request waits for its records, unless it names a timeout. The default is 50 s.
     pub safe_browsing_timeout_ms: Option<u32>,
     /// The UDP socket of the client links. The default is a free port on all interfaces.
@@ -68,7 +70,11 @@ impl AgentFile {
     /// Reads the file at `path` and resolves its paths.
     pub fn read(path: &Path) -> Result<Self, ApiError> {
         let mut file: Self = read_toml(path)?;
-        let optional_paths = file.partition_file.iter_mut().chain(&mut file.state_directory);
+        let optional_paths = file
+            .partition_file
+            .iter_mut()
+            .chain(&mut file.state_directory)
+            .chain(&mut file.safe_browsing_certificate_file);
         for relative in [&mut file.client_file, &mut file.api_socket].into_iter().chain(optional_paths) {
             *relative = resolve_path(path, relative);
         }

@@ -1,8 +1,7 @@
 //! The callers' handle to a client.
 
-use std::borrow::Cow;
+use std::sync::Arc;
 use std::sync::atomic::Ordering;
-use std::sync::{Arc, Mutex, PoisonError, RwLock, Weak};
 use std::time::Duration;
 
 use blindlist_protocol::{Generation, LinkProfile};
@@ -14,47 +13,18 @@ use crate::shared::Shared;
 use crate::{CallerId, ClientStatus, EventSink, ProtectionSink, Refusal, VerifiedFilterFile};
 
 /// Submits checks to a client. It is cheap to clone and may be used from any thread other than the link thread.
-///
-/// That of a [`Client`](crate::Client) follows the client from one generation to the next.
 #[derive(Clone)]
 pub struct Checker {
-    target: Target,
-}
-
-/// The nodes of one client.
-pub(crate) type NodeList = Arc<Mutex<Vec<Weak<Shared>>>>;
-
-#[derive(Clone)]
-enum Target {
-    /// One node. A load generator reads the status of very many, and saves a cache miss on each.
-    Node(Arc<Shared>),
-    /// The node that a client has made its active one, and all its nodes.
-    Active(Arc<RwLock<Arc<Shared>>>, NodeList),
+    shared: Arc<Shared>,
 }
 
 impl Checker {
     pub(crate) fn new(shared: Arc<Shared>) -> Self {
-        Self { target: Target::Node(shared) }
+        Self { shared }
     }
 
-    /// Returns a handle that uses whichever node `active` holds at the time.
-    pub(crate) fn follow_active(active: Arc<RwLock<Arc<Shared>>>, nodes: NodeList) -> Self {
-        Self { target: Target::Active(active, nodes) }
-    }
-
-    /// Makes `shared` the node of the handles that follow `active`, of their subscriptions and of their unfinished checks.
-    pub(crate) fn set_active(now: Now, active: &RwLock<Arc<Shared>>, shared: &Arc<Shared>) {
-        let mut active = active.write().unwrap_or_else(PoisonError::into_inner);
-        lock(&active.state).protection.move_sinks(&mut lock(&shared.state).protection);
-        active.move_checks(now, shared);
-        *active = Arc::clone(shared);
-    }
-
-    pub(crate) fn get_shared(&self) -> Cow<'_, Arc<Shared>> {
-        match &self.target {
-            Target::Node(shared) => Cow::Borrowed(shared),
-            Target::Active(active, _) => Cow::Owned(Arc::clone(&active.read().unwrap_or_else(PoisonError::into_inner))),
-        }
+    pub(crate) fn get_shared(&self) -> &Arc<Shared> {
+        &self.shared
     }
 
     /// Starts a check of `url`, without blocking. `events` receives exactly one final update for `check_id`.
@@ -104,33 +74,21 @@ impl Checker {
     }
 
     /// Withdraws the unsent lookups of a check. Its one final update is then [`Refusal::Cancelled`], unless the check
-    /// has finished, or is moving to another version or generation at this moment and finishes there.
+    /// has finished, or is moving to another version at this moment and finishes there.
     ///
     /// It applies only to checks of [`submit_check`](Self::submit_check), and to the oldest if several have `check_id`.
     pub fn cancel_check(&self, now: Now, caller: CallerId, check_id: u64) {
-        for shared in self.list_nodes() {
-            lock(&shared.state).queue.cancel_check(now.time, caller, check_id);
-        }
+        lock(&self.shared.state).queue.cancel_check(now.time, caller, check_id);
     }
 
     /// Reports a wake or a change of network to a [`Client`](crate::Client), which starts new links that nobody can tie
     /// to the previous ones. Call it when the operating system reports either, and never because of a user's action.
     pub fn notify_network_change(&self) {
-        for shared in self.list_nodes() {
-            shared.has_network_change.store(true, Ordering::Relaxed);
-            shared.link_thread.notify_thread();
-        }
+        self.shared.has_network_change.store(true, Ordering::Relaxed);
+        self.shared.link_thread.notify_thread();
     }
 
-    /// Returns the active node and, during a change of configuration, those beside it.
-    fn list_nodes(&self) -> Vec<Arc<Shared>> {
-        match &self.target {
-            Target::Node(shared) => vec![Arc::clone(shared)],
-            Target::Active(_, nodes) => lock(nodes).iter().filter_map(Weak::upgrade).collect(),
-        }
-    }
-
-    /// Returns the generation that checks are answered from. Version numbers are comparable only within one.
+    /// Returns the parameters with which the deployment was created.
     pub fn get_generation(&self) -> Generation {
         self.get_shared().trust.generation().clone()
     }
@@ -173,11 +131,7 @@ impl Checker {
 
     /// Sends the current protection to `sink`, and then each change.
     pub fn subscribe_to_protection(&self, sink: impl ProtectionSink) {
-        let add_sink = |shared: &Shared| lock(&shared.state).protection.add_sink(Box::new(sink));
-        match &self.target {
-            Target::Node(shared) => add_sink(shared),
-            Target::Active(active, _) => add_sink(&active.read().unwrap_or_else(PoisonError::into_inner)),
-        }
+        lock(&self.shared.state).protection.add_sink(Box::new(sink));
     }
 
     /// Returns how long a result from `version` may be cached: zero if the version has expired or has been replaced.

@@ -93,11 +93,9 @@ impl DirectoryTracker {
         }
     }
 
-    /// Takes the `directory` of a new configuration if it is newer.
-    pub fn add_configured(&mut self, directory: Arc<Directory>, link: &mut OperatorLink) {
-        if directory.serial > self.configured.serial {
-            self.configured = Arc::clone(&directory);
-        }
+    /// Takes the `directory` of a new configuration: for new links, and for the current ones if it is newer.
+    pub fn set_configured(&mut self, directory: Arc<Directory>, link: &mut OperatorLink) {
+        self.configured = Arc::clone(&directory);
         self.add_confirmed(directory, link);
     }
 

@@ -26,7 +26,7 @@ pub struct ClientOptions {
     /// public data, and may be deleted while no client uses it. Without one, every start needs a snapshot.
     pub state_directory: Option<PathBuf>,
     /// The `http(s)` URLs or directories from which a [`Client`](crate::Client) loads static prefilter files, in order of
-    /// preference. `{generation}` stands for the generation's number. A generation with a prefilter needs one.
+    /// preference. `{generation}` stands for the `number` in the client's file. A deployment with a prefilter needs one.
     pub filter_sources: Vec<String>,
     /// Fetches the URLs of `filter_sources` in place of the built-in HTTP client.
     pub fetcher: Option<Arc<dyn Fetcher>>,

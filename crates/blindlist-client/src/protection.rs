@@ -176,10 +176,4 @@ impl ProtectionMonitor {
             self.sinks.push(sink);
         }
     }
-
-    /// Moves the sinks to the monitor of the connection that takes over.
-    pub fn move_sinks(&mut self, successor: &mut Self) {
-        let is_same = self.reported == successor.reported;
-        successor.sinks.extend(self.sinks.drain(..).filter(|sink| is_same || sink.send_protection(successor.reported)));
-    }
 }

@@ -43,6 +43,8 @@ typedef enum {
   BLINDLIST_CODE_TOO_MANY_PENDING_CHECKS = 6,
   // A bug in the library. Stop the client.
   BLINDLIST_CODE_PANIC = 7,
+  // The configuration has another deployment or other root keys. Stop the client, and start one with it.
+  BLINDLIST_CODE_NEEDS_NEW_CLIENT = 8,
 } BlindlistCode;
 
 // What an event says. The first three values end a check.
@@ -176,7 +178,7 @@ typedef struct {
   // Where the client keeps the prefilter between runs; UTF-8 on Windows. Without one, every start needs a snapshot.
   const char *state_directory;
   // The `http(s)` URLs or directories of the static prefilter files, in UTF-8 and in order of preference.
-  // `{generation}` stands for the generation's number.
+  // `{generation}` stands for the `number` in the client's file.
   const char *const *filter_sources;
   // The length of `filter_sources`.
   size_t filter_source_count;
@@ -282,7 +284,7 @@ BlindlistCode blindlist_start_client_with_options(const char *config,
                                                   const BlindlistOptions *options,
                                                   BlindlistClient **client);
 
-// Moves `client` to `config`, such as that of a new generation, without blocking and without a gap in the answers.
+// Adopts the directories and key statements of `config` without blocking, or returns `BLINDLIST_CODE_NEEDS_NEW_CLIENT`.
 //
 // # Safety
 //

@@ -86,7 +86,7 @@ pub unsafe extern "C" fn blindlist_start_client_with_options(
     })
 }
 
-/// Moves `client` to `config`, such as that of a new generation, without blocking and without a gap in the answers.
+/// Adopts the directories and key statements of `config` without blocking, or returns `BLINDLIST_CODE_NEEDS_NEW_CLIENT`.
 ///
 /// # Safety
 ///

@@ -25,6 +25,8 @@ pub enum BlindlistCode {
     TooManyPendingChecks = 6,
     /// A bug in the library. Stop the client.
     Panic = 7,
+    /// The configuration has another deployment or other root keys. Stop the client, and start one with it.
+    NeedsNewClient = 8,
 }
 
 pub(crate) struct Error {
@@ -47,6 +49,7 @@ impl From<StartError> for Error {
         match error {
             StartError::Config(_) => Self::new(BlindlistCode::InvalidConfig, error),
             StartError::NoFilterSource | StartError::NoPrefilter => Self::new(BlindlistCode::InvalidArgument, error),
+            StartError::NeedsNewClient => Self::new(BlindlistCode::NeedsNewClient, error),
             StartError::Io(_) => Self::new(BlindlistCode::Io, error),
         }
     }

@@ -18,7 +18,7 @@ pub struct BlindlistOptions {
     /// Where the client keeps the prefilter between runs; UTF-8 on Windows. Without one, every start needs a snapshot.
     pub state_directory: *const c_char,
     /// The `http(s)` URLs or directories of the static prefilter files, in UTF-8 and in order of preference.
-    /// `{generation}` stands for the generation's number.
+    /// `{generation}` stands for the `number` in the client's file.
     pub filter_sources: *const *const c_char,
     /// The length of `filter_sources`.
     pub filter_source_count: usize,

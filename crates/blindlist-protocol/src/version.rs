@@ -146,13 +146,6 @@ impl IssuedVersion {
         Ok(Self(SavedVersion::new(signed)))
     }
 
-    /// Checks the publisher's signature on a stored manifest of any generation, with a delegation that was valid at its
-    /// issue time.
-    pub fn verify_stored(signed: &Delegated<Manifest>, trust: &Trust) -> Result<Self, TrustError> {
-        signed.verify(&trust.to_historical(), Role::Publisher, signed.get_unverified().issue_time)?;
-        Ok(Self(SavedVersion::new(signed)))
-    }
-
     /// Returns the delegation of the key that signed the manifest.
     pub fn signer(&self) -> &Signed<Delegation> {
         &self.0.signer

@@ -53,6 +53,6 @@ pub use {
 pub use {
     driver::Driver,
     file_disk::{FileDisk, get_original_error},
-    stream::{StreamLimits, StreamNode},
+    stream::{StreamLimits, StreamNode, create_tls_server_config},
     thread_executor::{Priority, ThreadExecutor, abort_on_panic, count_cpus},
 };

@@ -17,7 +17,8 @@ use rustix::net::{getpeername, getsockname};
 use tokio::net::TcpListener;
 
 use super::connections::{Connection, ConnectionTable, RETRY_INTERVAL};
-use super::long_query::{LongQuery, LongQueryStream};
+use super::long_query::{ByteStream, LongQuery, LongQueryStream};
+use super::tls::TlsAcceptor;
 
 /// Each has two descriptors: axum's, and a duplicate by which it is evicted.
 const MAX_CONNECTIONS: usize = 64;
@@ -27,6 +28,7 @@ const MAX_CONNECTIONS: usize = 64;
 /// A request line above 64 KiB is accepted up to `max_line_size` bytes, and its request has a [`LongQuery`].
 pub async fn serve_http(
     listener: TcpListener,
+    tls: Option<TlsAcceptor>,
     router: Router,
     min_idle_time: Duration,
     max_line_size: usize,
@@ -34,7 +36,7 @@ pub async fn serve_http(
     let mut table = ConnectionTable::new(MAX_CONNECTIONS, min_idle_time);
     // A client's burst of new connections can precede its requests on kept-alive ones.
     table.burst_time = min_idle_time;
-    let listener = BoundedListener { listener, table, max_line_size };
+    let listener = BoundedListener { listener, tls, table, max_line_size };
     let router = router.layer(middleware::from_fn(track_request));
     axum::serve(listener, router.into_make_service_with_connect_info::<HttpConnection>()).await
 }
@@ -73,6 +75,7 @@ impl Connected<IncomingStream<'_, BoundedListener>> for HttpConnection {
 
 struct BoundedListener {
     listener: TcpListener,
+    tls: Option<TlsAcceptor>,
     table: ConnectionTable<OwnedFd>,
     max_line_size: usize,
 }
@@ -91,6 +94,10 @@ impl Listener for BoundedListener {
             while !self.table.try_insert(&connection) {
                 tokio::time::sleep(RETRY_INTERVAL).await;
             }
+            let stream: Box<dyn ByteStream> = match &self.tls {
+                Some(tls) => Box::new(tls.accept_stream(stream)),
+                None => Box::new(stream),
+            };
             let query = Arc::default();
             return (
                 LongQueryStream::new(stream, self.max_line_size, Arc::clone(&query)),

@@ -11,6 +11,7 @@ mod metrics;
 mod page_guard;
 mod process;
 pub mod signals;
+mod tls;
 mod uploads;
 
 use std::io::IsTerminal;
@@ -39,6 +40,7 @@ pub use self::management::StatusSource;
 pub use self::metrics::{Metric, Metrics};
 pub use self::page_guard::check_request_source;
 pub use self::process::{OWNER_VARIABLE, ProcessIdentity, ProcessState};
+pub use self::tls::TlsAcceptor;
 pub use self::uploads::UploadLimit;
 use crate::signals::{handle_signal, start_runtime, watch_interrupts_on};
 

@@ -8,7 +8,11 @@ use std::task::{Context, Poll, ready};
 use axum::body::Bytes;
 use blindlist_runtime::lock;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
-use tokio::net::TcpStream;
+
+/// A TCP stream, or the plaintext of a TLS stream.
+pub(crate) trait ByteStream: AsyncRead + AsyncWrite + Send + Unpin {}
+
+impl<T: AsyncRead + AsyncWrite + Send + Unpin> ByteStream for T {}
 
 /// A request line of at most this size has a target that `http::Uri` accepts.
 const MAX_PLAIN_LINE_SIZE: usize = u16::MAX as usize;
@@ -20,7 +24,7 @@ pub struct LongQuery(pub Bytes);
 
 /// Removes a long query from the line of each request that follows the previous response.
 pub(crate) struct LongQueryStream {
-    stream: TcpStream,
+    stream: Box<dyn ByteStream>,
     max_line_size: usize,
     /// Takes the query of the current request.
     query: Arc<Mutex<Option<LongQuery>>>,
@@ -32,7 +36,7 @@ pub(crate) struct LongQueryStream {
 }
 
 impl LongQueryStream {
-    pub fn new(stream: TcpStream, max_line_size: usize, query: Arc<Mutex<Option<LongQuery>>>) -> Self {
+    pub fn new(stream: Box<dyn ByteStream>, max_line_size: usize, query: Arc<Mutex<Option<LongQuery>>>) -> Self {
         Self { stream, max_line_size, query, is_request_start: true, line: Vec::new(), output: Bytes::new() }
     }
 

@@ -98,6 +98,6 @@ pub(super) fn serve_router(runtime: &Handle, address: SocketAddr, router: Router
     let _context = runtime.enter();
     let listener = tokio::net::TcpListener::from_std(listener)?;
     let address = listener.local_addr()?;
-    runtime.spawn(super::serve_http(listener, router, std::time::Duration::ZERO, 0));
+    runtime.spawn(super::serve_http(listener, None, router, std::time::Duration::ZERO, 0));
     Ok(address)
 }

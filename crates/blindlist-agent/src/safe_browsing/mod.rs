@@ -9,7 +9,6 @@ mod listener;
 mod v4;
 mod v5;
 
-use std::net::TcpListener;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -29,7 +28,8 @@ use tokio::time::timeout;
 use self::caller::identify_caller;
 use self::checks::RequestChecker;
 use self::error::ApiError;
-pub(super) use self::listener::open_listener;
+use self::listener::Authentication;
+pub(super) use self::listener::{InheritedSocket, Listener};
 use self::v4::{FindRequest, FindResponse};
 use self::v5::SearchRequest;
 
@@ -57,12 +57,11 @@ struct Endpoint {
 
 /// Serves both methods on `listener`. `default_timeout` applies to a request that names none.
 pub(super) fn serve_safe_browsing(
-    listener: TcpListener,
+    Listener { socket: listener, authentication, .. }: Listener,
     default_timeout: Option<Duration>,
     checker: Checker,
 ) -> Result<()> {
     listener.set_nonblocking(true)?;
-    tracing::info!("Safe Browsing API: http://{}{FIND_PATH}", listener.local_addr()?);
     let endpoint =
         Endpoint { checker: RequestChecker::new(checker), default_timeout: default_timeout.unwrap_or(DEFAULT_TIMEOUT) };
     let reject_method = async || create_method_error();
@@ -73,13 +72,22 @@ pub(super) fn serve_safe_browsing(
         .layer(DefaultBodyLimit::max(MAX_BODY_SIZE))
         .layer(middleware::map_request(reject_web_pages))
         .with_state(Arc::new(endpoint));
+    let (tls, router, address) = match (authentication, listener.local_addr()?) {
+        (Authentication::ReservedPort, address) => (None, router, Some(format!("http://{address}"))),
+        (Authentication::Certificate(tls), address) => (Some(tls), router, Some(format!("https://{address}"))),
+        (Authentication::Missing(message), _) => {
+            tracing::error!("the Safe Browsing API is off: {message}");
+            (None, Router::new().fallback(async || ApiError::new(StatusCode::FORBIDDEN, message)), None)
+        }
+    };
+    address.inspect(|address| tracing::info!("Safe Browsing API: {address}{FIND_PATH}"));
     // Not the management runtime, whose response times must not show the user's activity.
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let listener = runtime.block_on(async { tokio::net::TcpListener::from_std(listener) })?;
     spawn_thread("safe-browsing", move || {
         lower_thread_priority();
         // `serve_http` handles the errors of `accept` itself and never returns.
-        let _ = runtime.block_on(serve_http(listener, router, MIN_IDLE_TIME, MAX_BODY_SIZE));
+        let _ = runtime.block_on(serve_http(listener, tls, router, MIN_IDLE_TIME, MAX_BODY_SIZE));
     })
 }
 

@@ -54,11 +54,11 @@ pub fn is_url(location: &str) -> bool {
 }
 
 /// Returns whether the running download belongs to a previous network.
-fn has_left_network(shared: &Shared, has_new_network: &AtomicBool) -> bool {
+fn has_left_network(shared: &Shared, is_interrupted: &AtomicBool) -> bool {
     if shared.poll_network.get().is_some_and(|poll_network| poll_network()) {
         shared.has_network_change.store(true, Ordering::Relaxed);
     }
-    has_new_network.load(Ordering::Relaxed) || !shared.has_links && shared.has_network_change.load(Ordering::Relaxed)
+    is_interrupted.load(Ordering::Relaxed) || !shared.has_links && shared.has_network_change.load(Ordering::Relaxed)
 }
 
 /// Returns the pointer of `download`, and the time by the publisher's wall clock. `skew` is loaded if it is `None`.
@@ -86,15 +86,21 @@ struct Source {
     available_time: Time,
 }
 
+fn create_sources(locations: &[String]) -> Vec<Source> {
+    locations.iter().map(|location| Source { location: location.clone(), available_time: Time(0) }).collect()
+}
+
 /// Brings a client's prefilter up to date when its lane cannot: by deltas, and by a snapshot as the last resort.
 pub struct FilterLoader {
     /// With links, the one that last succeeded is first. Without, nothing would show that it has stopped copying.
     sources: Vec<Source>,
+    /// Their configured order.
+    locations: Vec<String>,
     fetcher: Arc<dyn Fetcher>,
     random: Box<dyn Random>,
     /// Setting it cancels the running download and starts again without a backoff.
-    pub(crate) has_new_network: Arc<AtomicBool>,
-    /// Without links the loader follows the pointer once for each `has_new_network`, and replaces the prefilter itself.
+    pub(crate) is_interrupted: Arc<AtomicBool>,
+    /// Without links the loader follows the pointer once for each `is_interrupted`, and replaces the prefilter itself.
     pub(crate) has_links: bool,
     /// `None` until it has been read from the store.
     budget: Option<DownloadBudget>,
@@ -118,10 +124,11 @@ impl FilterLoader {
     /// Returns a loader that tries `sources` in order. `random` spreads the retries.
     pub fn new(sources: Vec<String>, fetcher: Arc<dyn Fetcher>, random: Box<dyn Random>) -> Self {
         Self {
-            sources: sources.into_iter().map(|location| Source { location, available_time: Time(0) }).collect(),
+            sources: create_sources(&sources),
+            locations: sources,
             fetcher,
             random,
-            has_new_network: Arc::default(),
+            is_interrupted: Arc::default(),
             has_links: true,
             budget: None,
             clock_skew: None,
@@ -153,12 +160,13 @@ impl FilterLoader {
     ) -> Time {
         let shared = checker.get_shared();
         loop {
-            if self.has_new_network.swap(false, Ordering::Relaxed) {
+            if self.is_interrupted.swap(false, Ordering::Relaxed) {
                 if self.has_links {
                     self.forget_network()
                 } else {
                     self.restart_catch_up()
                 }
+                self.adopt_sources(shared);
                 self.poll_time = Time(0);
             }
             if !self.has_links && shared.has_network_change.swap(false, Ordering::Relaxed) {
@@ -188,7 +196,7 @@ impl FilterLoader {
                 return self.retry_time;
             }
             delay_download();
-            let result = self.try_sources(&shared, &need, &read_clock);
+            let result = self.try_sources(shared, &need, &read_clock);
             if shared.is_stopped() {
                 return now.time;
             }
@@ -197,15 +205,15 @@ impl FilterLoader {
             let is_older = |filter: &VersionedFilter| Some(filter.get_number()) < held_number;
             if let Ok(StepOutcome::Complete(filter)) = &result
                 && !is_older(filter)
-                && need.filter.as_ref().is_none_or(|current| self.may_replace(&shared, current, filter))
+                && need.filter.as_ref().is_none_or(|current| self.may_replace(shared, current, filter))
             {
-                self.install_filter(&shared, filter.clone().into(), &read_clock);
+                self.install_filter(shared, filter.clone().into(), &read_clock);
             }
             match result {
                 Ok(StepOutcome::AwaitingListing) => {}
                 // It could replace a prefilter that still answers.
                 Ok(StepOutcome::Advanced(filter)) if need.filter.is_some() || is_older(&filter) => {}
-                Ok(StepOutcome::Advanced(filter)) => self.install_filter(&shared, filter.into(), &read_clock),
+                Ok(StepOutcome::Advanced(filter)) => self.install_filter(shared, filter.into(), &read_clock),
                 Ok(StepOutcome::Complete(_)) if self.is_outdated => {
                     let error = DownloadError::new(DownloadFault::Outdated, "no source has a current pointer");
                     self.record_failure(checker, now, &error);
@@ -218,9 +226,17 @@ impl FilterLoader {
                     self.poll_time = if self.has_links { now.time + self.add_jitter(poll_interval) } else { Time::MAX };
                     self.schedule_retry(now.time + INSTALL_TIME);
                 }
-                Err(_) if has_left_network(&shared, &self.has_new_network) || self.catch_up.take_immediate_retry() => {}
+                Err(_) if has_left_network(shared, &self.is_interrupted) || self.catch_up.take_immediate_retry() => {}
                 Err(error) => self.record_failure(checker, now, &error),
             }
+        }
+    }
+
+    /// Takes the client's filter sources, if it has any and they have changed.
+    fn adopt_sources(&mut self, shared: &Shared) {
+        let locations = lock(&shared.filter_sources).clone();
+        if !locations.is_empty() && locations != self.locations {
+            (self.sources, self.locations) = (create_sources(&locations), locations);
         }
     }
 
@@ -245,7 +261,7 @@ impl FilterLoader {
     pub fn fetch_filter(&mut self, checker: &Checker, now: Now) -> Result<VerifiedFilterFile, DownloadError> {
         let (need, _) = self.read_need(checker, now);
         loop {
-            if let StepOutcome::Complete(filter) = self.try_sources(&checker.get_shared(), &need, &|| now)? {
+            if let StepOutcome::Complete(filter) = self.try_sources(checker.get_shared(), &need, &|| now)? {
                 return Ok(filter.into());
             }
         }
@@ -271,10 +287,7 @@ impl FilterLoader {
     fn read_need(&self, checker: &Checker, now: Now) -> (Need, bool) {
         let (shared, status) = (checker.get_shared(), checker.get_status(now));
         let view = lock(&shared.view).clone();
-        let filter = view.get_filter().filter(|filter| {
-            filter.version.manifest().deployment == shared.trust.deployment_id()
-                && (!self.has_links || status.filter_version.is_some())
-        });
+        let filter = view.get_filter().filter(|_| !self.has_links || status.filter_version.is_some());
         let (served_number, served_id) =
             (status.version.and(status.served_version), status.version.and(view.get_version_id()));
         let freshness_seconds = shared.trust.link_profile().freshness().as_secs();
@@ -311,10 +324,10 @@ impl FilterLoader {
         if let Some(filter) = self.catch_up.newest.as_ref().filter(is_served) {
             return Ok(StepOutcome::Complete(filter.clone()));
         }
-        let (has_new_network, mut first_error) = (Arc::clone(&self.has_new_network), None);
+        let (is_interrupted, mut first_error) = (Arc::clone(&self.is_interrupted), None);
         let (mut old_filters, mut are_all_old, mut min_age_seconds) = (Vec::new(), true, u64::MAX);
         let kept_id = need.filter.as_ref().filter(|_| !need.has_links).map(|filter| filter.version.id());
-        let is_cancelled = || shared.is_stopped() || has_left_network(shared, &has_new_network);
+        let is_cancelled = || shared.is_stopped() || has_left_network(shared, &is_interrupted);
         for index in 0..self.sources.len() {
             if read_clock().time < self.sources[index].available_time || is_cancelled() {
                 continue;

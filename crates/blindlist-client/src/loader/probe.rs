@@ -1,7 +1,7 @@
 //! Whether a new client could download the prefilter now.
 
 use blindlist_protocol::SnapshotChunks;
-use blindlist_runtime::{Now, OsRandom};
+use blindlist_runtime::{Now, OsRandom, lock};
 
 use super::FilterLoader;
 use super::catch_up::is_pointer_old;
@@ -14,7 +14,7 @@ impl Checker {
     ///
     /// Each call contacts the filter sources, so never call it because of a check.
     pub fn probe_filter_sources(&self, now: Now) -> Option<DownloadFault> {
-        let (sources, fetcher) = self.get_shared().filter_sources.get()?.clone();
+        let (sources, fetcher) = (lock(&self.get_shared().filter_sources).clone(), self.get_shared().fetcher.get()?);
         FilterLoader::new(sources, fetcher.upgrade()?, Box::new(OsRandom)).probe_sources(self, now)
     }
 }
@@ -25,7 +25,7 @@ impl FilterLoader {
         let (shared, (need, _)) = (checker.get_shared(), self.read_need(checker, now));
         let probe_source = |location: &str| -> Result<SnapshotChunks, DownloadError> {
             let mut download = Download {
-                shared: &shared,
+                shared,
                 fetcher: &*self.fetcher,
                 location,
                 budget: &mut Default::default(),

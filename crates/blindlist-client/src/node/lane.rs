@@ -2,9 +2,10 @@
 
 use blindlist_protocol::Operator;
 use blindlist_protocol::messages::ObjectName;
-use blindlist_runtime::{Now, Time};
+use blindlist_runtime::{Now, Time, try_lock};
 
 use super::ClientNode;
+use crate::operator_link::OperatorLink;
 
 impl ClientNode {
     pub(super) fn update_version(&mut self, now: Time) {
@@ -15,7 +16,6 @@ impl ClientNode {
         let target = self.versions.select_object();
         self.is_fetch_urgent = target.is_some();
         self.fetcher.set_target(target.or_else(|| self.versions.select_idle_object()));
-        self.take_new_config();
         self.links.iter().for_each(|link| self.keys.select_object(now, link));
         for directories in &mut self.directories {
             directories.select_objects(now, self.shared.trust.link_profile(), &self.links);
@@ -54,13 +54,16 @@ impl ClientNode {
         }
     }
 
-    /// Takes the key statements and the directories of a new configuration, if they are newer.
-    fn take_new_config(&mut self) {
-        let Some(config) = self.shared.new_config.try_lock().ok().and_then(|mut config| config.take()) else { return };
+    /// Takes the key statements and the directories of a new configuration. Returns whether it needs new links.
+    pub(crate) fn take_new_config(&mut self) -> bool {
+        let config = try_lock(&self.shared.new_config).and_then(|mut config| config.take());
+        let Some(config) = config else { return false };
+        let is_connected = self.links.iter().all(OperatorLink::is_connected);
         config.trust.list_key_statements().into_iter().for_each(|statement| self.keys.add_configured(statement));
         for (index, directory) in config.directories.into_iter().enumerate() {
-            self.directories[index].add_configured(directory, &mut self.links[index]);
+            self.directories[index].set_configured(directory, &mut self.links[index]);
         }
+        !is_connected
     }
 
     pub(super) fn accept_download(&mut self, now: Now) {

@@ -3,7 +3,7 @@
 use std::io::Cursor;
 use std::sync::Arc;
 
-use blindlist_protocol::{Directory, FileId, KeyStatement, Operator, Party, SavedVersion, Signed, Trust};
+use blindlist_protocol::{Directory, FileId, KeyStatement, Operator, Party, Signed, Trust};
 
 use super::{ClockSkew, DownloadBudget, SnapshotOutput, StorageFault, VersionedFilter};
 
@@ -36,11 +36,6 @@ pub(crate) trait ClientStore: Send + Sync {
     /// Makes `filter` the prefilter of the next start.
     fn save_filter(&self, _filter: &VersionedFilter) -> Result<(), StorageFault> {
         Ok(())
-    }
-
-    /// Returns the version of the last prefilter that any connection has saved in this run.
-    fn get_saved_version(&self) -> Option<Arc<SavedVersion>> {
-        None
     }
 
     fn save_directory(&self, _operator: Operator, _directory: &Signed<Directory>) {}

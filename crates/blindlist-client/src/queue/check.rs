@@ -101,11 +101,6 @@ impl Check {
         &self.hashes
     }
 
-    /// Prepares the check for another queue.
-    pub fn reset_queue_position(&mut self) {
-        self.serial = None;
-    }
-
     pub fn set_filter_age(&mut self, time: Time, age: Duration) {
         self.filter_age = Some(FilterAge { time, age });
     }

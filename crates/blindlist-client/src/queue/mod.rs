@@ -160,15 +160,6 @@ impl CheckQueue {
         checks
     }
 
-    /// Like [`take_unplanned_checks`](Self::take_unplanned_checks), and also removes those with queued or sent lookups.
-    pub fn take_all_checks(&mut self) -> Vec<Check> {
-        let waiters = self.checks.iter().map(|(&check_serial, check)| Waiter { check_serial, attempt: check.attempt });
-        self.unplanned = waiters.collect();
-        let checks = self.take_unplanned_checks();
-        self.prune_waiters();
-        checks
-    }
-
     /// Refuses every check that needs a slot, now and later, with `reason`; or stops doing so.
     pub fn set_global_refusal(&mut self, now: Time, reason: Option<Refusal>) {
         self.global_refusal = reason;

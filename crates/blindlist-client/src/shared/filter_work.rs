@@ -4,7 +4,6 @@
 
 use std::mem;
 
-use blindlist_protocol::SavedVersion;
 use blindlist_runtime::{Now, lock};
 
 use super::Shared;
@@ -22,7 +21,6 @@ impl Shared {
             )
         };
         let mut filter = lock(&self.view).get_filter().cloned();
-        let previous_version = filter.as_ref().map(|filter| filter.version.clone());
         let has_change = !files.is_empty();
         if has_change {
             let expected_number = files.last().map(|file| file.get_version_number());
@@ -44,19 +42,10 @@ impl Shared {
         }
         self.restart_checks(read_clock);
         statements.iter().for_each(|statement| self.store.save_key_statement(statement));
-        if let Some(filter) =
-            filter.filter(|filter| has_change && self.may_save(previous_version.as_deref(), &filter.version))
-        {
+        if let Some(filter) = filter.filter(|_| has_change) {
             let fault = self.store.save_filter(&filter).err();
             self.set_faults(|faults| faults.storage = fault);
         }
         directories.iter().for_each(|(operator, directory)| self.store.save_directory(*operator, directory));
-    }
-
-    /// Returns false if another connection has saved a newer prefilter. One may replace its own `previous` by an older one.
-    fn may_save(&self, previous: Option<&SavedVersion>, next: &SavedVersion) -> bool {
-        self.store.get_saved_version().is_none_or(|saved| {
-            previous.into_iter().chain([next]).any(|version| !saved.manifest().is_newer_than(version.manifest()))
-        })
     }
 }

@@ -31,8 +31,10 @@ pub(crate) struct Shared {
     pub filter_files: Mutex<Vec<VerifiedFilterFile>>,
     /// A configuration with the same trust anchors, whose directories the link thread has not taken.
     pub new_config: Mutex<Option<Box<VerifiedConfig>>>,
-    /// The locations and the fetcher of the loader's thread.
-    pub filter_sources: OnceLock<(Vec<String>, Weak<dyn crate::Fetcher>)>,
+    /// The locations that the loader of a [`Client`](crate::Client) adopts whenever it is interrupted.
+    pub filter_sources: Mutex<Vec<String>>,
+    /// The fetcher of that loader.
+    pub fetcher: OnceLock<Weak<dyn crate::Fetcher>>,
     pub store: Arc<dyn ClientStore>,
     pub filters: SharedFilters,
     /// Whether the program has reported a change of network that the link thread has not handled.
@@ -79,8 +81,6 @@ pub(crate) struct QueueState {
     pub faults: Faults,
     pub unsaved_directories: Vec<(Operator, Signed<Directory>)>,
     pub unsaved_statements: Vec<Signed<KeyStatement>>,
-    /// The node that has taken over, and gets the checks that still arrive here.
-    pub successor: Weak<Shared>,
 }
 
 impl Shared {
@@ -100,7 +100,6 @@ impl Shared {
             faults: Faults::default(),
             unsaved_directories: Vec::new(),
             unsaved_statements: Vec::new(),
-            successor: Weak::new(),
         };
         Self {
             trust,
@@ -110,7 +109,8 @@ impl Shared {
             view,
             filter_files: Mutex::default(),
             new_config: Mutex::default(),
-            filter_sources: OnceLock::new(),
+            filter_sources: Mutex::default(),
+            fetcher: OnceLock::new(),
             store,
             filters: options.shared_filters.clone(),
             has_network_change: false.into(),
@@ -171,10 +171,6 @@ impl Shared {
                 CheckPlan::Wait => None,
             };
             let mut state = lock(&self.state);
-            if let Some(successor) = state.successor.upgrade() {
-                drop(state);
-                return successor.adopt_check(now, check);
-            }
             if lock(&self.view).get_revision() == view.get_revision() {
                 let previous_deadline = state.queue.get_next_deadline();
                 state.queue.submit_check(now.time, check, targets);
@@ -184,27 +180,6 @@ impl Shared {
                 return;
             }
         }
-    }
-
-    /// Ends the answers of this node, and restarts its unfinished checks at `successor`.
-    pub fn move_checks(&self, now: Now, successor: &Arc<Self>) {
-        successor.set_successor(None);
-        self.set_successor(Some(successor));
-        let checks = lock(&self.state).queue.take_all_checks();
-        checks.into_iter().for_each(|check| successor.adopt_check(now, check));
-    }
-
-    fn set_successor(&self, successor: Option<&Arc<Self>>) {
-        let mut state = lock(&self.state);
-        state.successor = successor.map_or_else(Weak::new, Arc::downgrade);
-        state.queue.answered_version.set_replaced(successor.is_some());
-    }
-
-    /// Restarts the `check` of another node, whose timeout may be longer.
-    fn adopt_check(&self, now: Now, mut check: Check) {
-        check.reset_queue_position();
-        check.deadline = check.deadline.min(now.time + self.timeout);
-        self.start_check(now, check);
     }
 
     pub fn set_faults(&self, update: impl FnOnce(&mut Faults)) {

@@ -1,34 +1,36 @@
-//! A client on its own threads: one connection that answers, and during a change of configuration another beside it.
-//!
-//! Each connection has its own threads and socket, so the queue of one cannot delay a send of the other. When one
-//! starts, takes over and stops depends on the clock, on the configuration and on received messages, never on a check.
+//! A client on its own threads, with one queue, one prefilter and one store for its whole life.
 
-use std::net::SocketAddr;
-use std::sync::{Arc, Mutex, RwLock, Weak};
-use std::thread::{self, JoinHandle};
-use std::time::Duration;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Mutex, mpsc};
+use std::thread::JoinHandle;
 
 use blindlist_protocol::{ClientConfig, Trust};
-use blindlist_runtime::{DriverCounters, PartitionSwitch, Time, lock, read_clock};
+use blindlist_runtime::{DriverCounters, OsRandom, PartitionSwitch, create_network_poller, lock, read_clock};
 
-use super::StartError;
-use super::connection::{Connection, DaemonState};
+use super::file_store::FileStore;
+use super::filter_threads::{LoaderTask, WorkerExecutor, spawn_queue_worker, spawn_worker};
+use super::link_task::{DaemonState, LinkTask};
+use super::proxy::select_proxy;
+use super::snapshot_file::TemporaryStore;
 use super::state_directory::StateDirectory;
-use crate::checker::NodeList;
+use super::{StartError, SystemFetcher};
+use crate::prefilter::ClientStore;
 use crate::queue::CheckMode;
-use crate::shared::Shared;
-use crate::{CallerId, CheckResult, Checker, ClientOptions};
+use crate::shared::{Notifier, Shared};
+use crate::{CallerId, CheckResult, Checker, ClientNode, ClientOptions, VerifiedConfig};
 
-/// A change of configuration advances this often, or eight times in a tick if that is less often.
-const MIN_CHANGE_POLL_INTERVAL: Duration = Duration::from_millis(250);
-/// How often a candidate without links is updated while its prefilter is older than the active one.
-const CANDIDATE_UPDATE_INTERVAL: Duration = Duration::from_secs(30);
+/// In a filter source, stands for the number that the deployment was created with.
+const GENERATION_PLACEHOLDER: &str = "{generation}";
 
 /// A running client. Dropping it stops its links and refuses its unfinished checks.
 pub struct Client {
     checker: Checker,
-    /// `None` once the client is dropped.
-    connections: Arc<Mutex<Option<Connections>>>,
+    config: Mutex<ClientConfig>,
+    /// See [`LoaderTask::is_interrupted`].
+    is_loader_interrupted: Arc<AtomicBool>,
+    threads: Vec<JoinHandle<()>>,
+    /// It stays locked until the threads have ended.
+    _directory: Option<StateDirectory>,
 }
 
 impl Client {
@@ -36,7 +38,7 @@ impl Client {
     ///
     /// Checks may be submitted at once, and wait up to 3 s for the first version.
     pub fn start(config: &ClientConfig, options: ClientOptions) -> Result<Self, StartError> {
-        Self::start_connection(config, options, DaemonState::default())
+        Self::start_threads(config, options, DaemonState::default())
     }
 
     /// Like [`start`](Self::start), for a daemon: the link thread asks for real-time priority, adds to `counters`
@@ -47,36 +49,79 @@ impl Client {
         counters: Arc<DriverCounters>,
         partition: PartitionSwitch,
     ) -> Result<Self, StartError> {
-        Self::start_connection(config, options, DaemonState { counters, partition, has_realtime_priority: true })
+        Self::start_threads(config, options, DaemonState { counters, partition, has_realtime_priority: true })
     }
 
-    fn start_connection(
-        config: &ClientConfig,
-        options: ClientOptions,
-        daemon: DaemonState,
-    ) -> Result<Self, StartError> {
-        let trust = Trust::new(&config.trust)?;
+    fn start_threads(config: &ClientConfig, options: ClientOptions, daemon: DaemonState) -> Result<Self, StartError> {
+        let trust = config.create_trust()?;
+        let sources = expand_sources(&trust, &options.filter_sources)?;
+        if options.disable_links && sources.is_empty() {
+            return Err(StartError::NoPrefilter);
+        }
+        let (proxy, bind_address) = (select_proxy(options.proxy.as_deref())?, options.bind_address);
+        let fetcher = Arc::new(SystemFetcher::new(options.fetcher.clone(), proxy.clone()));
         let directory = options.state_directory.as_deref().map(StateDirectory::open);
-        let store = directory.as_ref().map(|directory| Arc::new(directory.open_first_store(&trust)));
-        let active = Connection::start(config, options.clone(), store, daemon.clone())?;
-        let checker_target = Arc::new(RwLock::new(Arc::clone(&active.shared)));
-        let nodes = Arc::new(Mutex::new(vec![Arc::downgrade(&active.shared)]));
-        let checker = Checker::follow_active(Arc::clone(&checker_target), Arc::clone(&nodes));
-        let connections = Connections {
-            checker_target,
-            nodes,
-            active,
-            candidate: None,
-            previous: Vec::new(),
-            stopped: Vec::new(),
-            newest_version: None,
-            candidate_update_time: Time(0),
-            change_thread: None,
-            options,
-            daemon,
-            directory,
+        let file_store = directory.as_ref().map(|directory| Arc::new(directory.open_store(&trust)));
+        let store: Arc<dyn ClientStore> = file_store.clone().map_or(Arc::new(TemporaryStore), |store| store);
+        let (job_sender, jobs) = mpsc::channel();
+        let executor = Arc::new(WorkerExecutor { jobs: job_sender, worker: Notifier::default() });
+        let (node, checker) = if options.disable_links {
+            let shared = Shared { has_links: false, ..Shared::new(store.load_trust(&trust), store, &options) };
+            (None, Checker::new(shared.into()))
+        } else {
+            let (node, checker) =
+                ClientNode::with_store(config, options, store, executor.clone(), Box::new(OsRandom), read_clock())?;
+            (Some(node), checker)
         };
-        Ok(Self { checker, connections: Arc::new(Mutex::new(Some(connections))) })
+        let (shared, has_loader) = (Arc::clone(checker.get_shared()), !sources.is_empty());
+        let (config, is_loader_interrupted) = (config.clone().into(), Arc::default());
+        let mut client = Self { checker, config, is_loader_interrupted, threads: Vec::new(), _directory: directory };
+        *lock(&shared.filter_sources) = sources;
+        let Some(node) = node else { return client.start_without_links(file_store, fetcher) };
+        let loader_flag = has_loader.then(|| Arc::clone(&client.is_loader_interrupted));
+        let link = LinkTask::new(node, bind_address, proxy, daemon, loader_flag)?;
+        let worker = client.add_thread(spawn_worker(&shared, jobs)?);
+        executor.worker.register_thread(worker);
+        client.threads.push(spawn_queue_worker(&shared)?);
+        if has_loader {
+            client.threads.push(client.create_loader(file_store, fetcher).spawn_thread()?);
+        }
+        client.threads.push(link.spawn_thread()?);
+        Ok(client)
+    }
+
+    fn start_without_links(
+        mut self,
+        store: Option<Arc<FileStore>>,
+        fetcher: Arc<SystemFetcher>,
+    ) -> Result<Self, StartError> {
+        let (shared, poller) = (Arc::clone(self.checker.get_shared()), Mutex::new(create_network_poller()));
+        shared.set_needs_filter_file(true);
+        shared.poll_network.get_or_init(|| Box::new(move || lock(&poller)()));
+        let wake_loader = self.add_thread(self.create_loader(store, fetcher).spawn_thread()?);
+        // The loader handles `has_network_change` in place of the link thread.
+        shared.link_thread.register_thread(wake_loader.clone());
+        let is_interrupted = Arc::clone(&self.is_loader_interrupted);
+        shared.update_request.register_thread(move || {
+            is_interrupted.store(true, Ordering::Relaxed);
+            wake_loader();
+        });
+        // Checks wait for the stored prefilter, whose read may stall.
+        self.threads.push(spawn_queue_worker(&shared)?);
+        Ok(self)
+    }
+
+    fn create_loader(&self, store: Option<Arc<FileStore>>, fetcher: Arc<SystemFetcher>) -> LoaderTask {
+        let shared = Arc::clone(self.checker.get_shared());
+        shared.fetcher.get_or_init(|| Arc::<SystemFetcher>::downgrade(&fetcher));
+        LoaderTask { shared, store, fetcher, is_interrupted: Arc::clone(&self.is_loader_interrupted) }
+    }
+
+    /// Returns the function that wakes the thread of `handle`.
+    fn add_thread(&mut self, handle: JoinHandle<()>) -> impl Fn() + Clone + use<> {
+        let thread = handle.thread().clone();
+        self.threads.push(handle);
+        move || thread.unpark()
     }
 
     /// Returns the handle for checks that do not block and for the status.
@@ -89,18 +134,32 @@ impl Client {
         self.checker.wait_for_result(caller, CheckMode::Internal, url.as_ref())
     }
 
-    /// Moves to `config`, such as that of a new generation, without a gap in the answers. It does not block.
+    /// Adopts the directories and key statements of `config`, and `filter_sources` if given. It does not block.
     ///
-    /// New links start beside the current ones, and take over once they have verified a slot and hold the prefilter.
-    /// Passing the current configuration cancels the move. `filter_sources`, if given, replaces those of the options.
+    /// Unfinished checks, the prefilter and connected links stay. It fails with [`StartError::NeedsNewClient`], and
+    /// changes nothing, if `config` has another deployment or other root keys.
     pub fn update_config(&self, config: &ClientConfig, filter_sources: Option<Vec<String>>) -> Result<(), StartError> {
-        let mut guard = lock(&self.connections);
-        let connections = guard.as_mut().expect("only `drop` takes the connections");
-        connections.set_candidate(config, filter_sources)?;
-        if connections.is_changing() && connections.change_thread.is_none() {
-            let handle = Arc::downgrade(&self.connections);
-            let builder = thread::Builder::new().name("blindlist-change".into());
-            connections.change_thread = Some(builder.spawn(move || complete_change(&handle))?);
+        let (shared, mut current) = (self.checker.get_shared(), lock(&self.config));
+        let verified = VerifiedConfig::new(config)?;
+        if config.trust != current.trust || current.create_trust()?.with_key_statements(&config.key_statements).is_err()
+        {
+            return Err(StartError::NeedsNewClient);
+        }
+        if let Some(sources) = filter_sources.map(|sources| expand_sources(&shared.trust, &sources)).transpose()?
+            && std::mem::replace(&mut *lock(&shared.filter_sources), sources.clone()) != sources
+        {
+            self.is_loader_interrupted.store(true, Ordering::Relaxed);
+            self.checker.update_prefilter();
+            shared.filter_loader.notify_thread();
+        }
+        if std::mem::replace(&mut *current, config.clone()) == *config {
+            return Ok(());
+        }
+        if shared.has_links {
+            *lock(&shared.new_config) = Some(verified.into());
+            shared.link_thread.notify_thread();
+        } else {
+            config.key_statements.iter().for_each(|statement| drop(shared.trust.add_key_statement(statement)));
         }
         Ok(())
     }
@@ -113,159 +172,19 @@ impl Client {
 
 impl Drop for Client {
     fn drop(&mut self) {
-        let mut connections = lock(&self.connections).take();
-        if let Some(thread) = connections.as_mut().and_then(|connections| connections.change_thread.take()) {
-            thread.thread().unpark();
-            let _ = thread.join();
-        }
+        let shared = self.checker.get_shared();
+        shared.stop_threads();
+        self.threads.drain(..).for_each(|thread| drop(thread.join()));
+        shared.stop_checks(read_clock().time);
     }
 }
 
-struct Connections {
-    checker_target: Arc<RwLock<Arc<Shared>>>,
-    nodes: NodeList,
-    active: Connection,
-    /// Takes over once it can answer.
-    candidate: Option<Connection>,
-    /// Each answers nothing, and stays until the given time in case the move is reversed.
-    previous: Vec<(Connection, Time)>,
-    /// The change thread joins their threads, which may wait for the program's fetcher.
-    stopped: Vec<Connection>,
-    /// The newest version that `active` has used during a change, and when it last did.
-    newest_version: Option<(u64, Time)>,
-    /// See [`CANDIDATE_UPDATE_INTERVAL`].
-    candidate_update_time: Time,
-    change_thread: Option<JoinHandle<()>>,
-    options: ClientOptions,
-    daemon: DaemonState,
-    /// Last, so that it stays locked until the connections have stopped.
-    directory: Option<StateDirectory>,
-}
-
-impl Connections {
-    fn iter_all(&self) -> impl Iterator<Item = &Connection> {
-        [&self.active]
-            .into_iter()
-            .chain(&self.candidate)
-            .chain(self.previous.iter().map(|(previous, _)| previous))
-            .chain(&self.stopped)
-    }
-
-    fn set_candidate(&mut self, config: &ClientConfig, filter_sources: Option<Vec<String>>) -> Result<(), StartError> {
-        let filter_sources = filter_sources.unwrap_or_else(|| self.options.filter_sources.clone());
-        let has_sources = |connection: &Connection| connection.filter_sources == filter_sources;
-        let is_same = |connection: &Connection| connection.config == *config && has_sources(connection);
-        let is_same_service = self.active.config.trust == config.trust && has_sources(&self.active);
-        let status = self.active.get_status();
-        self.record_active_version(read_clock().time);
-        // A connected client needs no second lease for new directories.
-        if is_same(&self.active) || is_same_service && status.is_connected {
-            *lock(&self.active.shared.new_config) = Some(crate::VerifiedConfig::new(config)?.into());
-            self.active.config = config.clone();
-            self.replace_candidate(None);
-        } else if let Some(index) = self.previous.iter().position(|(previous, _)| is_same(previous)) {
-            // A reversed move keeps its links and its prefilter. Without links that has missed the updates.
-            let (previous, _) = self.previous.remove(index);
-            Checker::new(Arc::clone(&previous.shared)).update_prefilter();
-            self.replace_candidate(Some(previous));
-        } else if !self.candidate.as_ref().is_some_and(is_same) {
-            let trust = Trust::new(&config.trust)?;
-            let is_same_generation = |other: &&Connection| other.shared.trust.deployment_id() == trust.deployment_id();
-            let store = match self.iter_all().find(is_same_generation) {
-                Some(other) => other.store.clone(),
-                None => self.directory.as_ref().map(|directory| Arc::new(directory.open_store(&trust))),
-            };
-            let bind_address = self.options.bind_address.map(|address| SocketAddr::new(address.ip(), 0));
-            let options = ClientOptions { filter_sources, bind_address, ..self.options.clone() };
-            self.replace_candidate(Some(Connection::start(config, options, store, self.daemon.clone())?));
-            *lock(&self.nodes) = self.iter_all().map(|connection| Arc::downgrade(&connection.shared)).collect();
-            tracing::info!("connecting to generation {}", trust.generation().number);
-        }
-        Ok(())
-    }
-
-    fn replace_candidate(&mut self, candidate: Option<Connection>) {
-        let replaced = std::mem::replace(&mut self.candidate, candidate);
-        self.stopped.extend(replaced.inspect(|connection| connection.shared.stop_threads()));
-    }
-
-    fn is_changing(&self) -> bool {
-        self.iter_all().count() > 1
-    }
-
-    /// Forgets a version once no ancestor of it can be valid, so that a restore with lower numbers takes over too.
-    fn record_active_version(&mut self, now: Time) {
-        self.newest_version.take_if(|(_, time)| now - *time > self.active.shared.trust.link_profile().freshness());
-        let number = self.active.get_status().version.map(|_| lock(&self.active.shared.view).get_newest_number());
-        self.newest_version = self.newest_version.max(number.zip(Some(now)));
-    }
-
-    /// Updates a candidate without links whose prefilter is older than the active one, and returns whether it is.
-    ///
-    /// The program's requests for updates reach only the active connection.
-    fn update_older_candidate(&mut self, now: Time) -> bool {
-        let Some(candidate) = self.candidate.as_ref().filter(|candidate| !candidate.shared.has_links) else {
-            return false;
-        };
-        let get_version =
-            |connection: &Connection| Some(Arc::clone(&lock(&connection.shared.view).get_filter()?.version));
-        let is_older = get_version(&self.active).zip(get_version(candidate)).is_some_and(|(active, candidate)| {
-            let (active, candidate) = (active.manifest(), candidate.manifest());
-            active.deployment == candidate.deployment && active.is_newer_than(candidate)
-        });
-        if is_older && now >= self.candidate_update_time {
-            self.candidate_update_time = now + CANDIDATE_UPDATE_INTERVAL;
-            Checker::new(Arc::clone(&candidate.shared)).update_prefilter();
-        }
-        is_older
-    }
-
-    /// Takes the next step of a change, and returns whether the change is unfinished.
-    fn advance_change(&mut self, now: Time) -> bool {
-        self.record_active_version(now);
-        let expired = self.previous.extract_if(.., |(_, stop_time)| now >= *stop_time);
-        self.stopped.extend(expired.map(|(previous, _)| previous));
-        let has_older_filter = self.update_older_candidate(now);
-        let can_take_over = |candidate: &mut Connection| {
-            let status = candidate.get_status();
-            // Version numbers are comparable only within one generation.
-            let is_older = candidate.shared.trust.generation() == self.active.shared.trust.generation()
-                && status.version < self.newest_version.map(|(number, _)| number);
-            candidate.can_answer(&status) && !is_older && !has_older_filter
-        };
-        if let Some(candidate) = self.candidate.take_if(can_take_over) {
-            tracing::info!("answering from generation {}", candidate.shared.trust.generation().number);
-            Checker::set_active(read_clock(), &self.checker_target, &candidate.shared);
-            self.options.filter_sources.clone_from(&candidate.filter_sources);
-            let previous = std::mem::replace(&mut self.active, candidate);
-            let stop_time = now + 2 * previous.shared.timeout;
-            self.previous.push((previous, stop_time));
-            self.newest_version = None;
-        }
-        if !self.is_changing() {
-            self.change_thread = None;
-            self.remove_other_generations();
-        }
-        self.is_changing()
-    }
-
-    fn remove_other_generations(&self) {
-        let stores: Vec<_> = self.iter_all().filter_map(|connection| connection.store.as_deref()).collect();
-        self.directory.as_ref().inspect(|directory| directory.remove_other_generations(&stores));
-    }
-}
-
-/// Advances the change until it is complete or the client is dropped.
-fn complete_change(handle: &Weak<Mutex<Option<Connections>>>) {
-    let advance = |connections: &mut Connections| {
-        let interval = connections.active.shared.trust.link_profile().request_interval() / 8;
-        let is_unfinished = connections.advance_change(read_clock().time);
-        is_unfinished.then(|| (interval.max(MIN_CHANGE_POLL_INTERVAL), std::mem::take(&mut connections.stopped)))
-    };
-    while let Some((interval, stopped)) =
-        handle.upgrade().and_then(|connections| lock(&connections).as_mut().and_then(advance))
-    {
-        drop(stopped);
-        thread::park_timeout(interval);
+/// Returns the locations that `sources` stand for, which are none unless the deployment has a prefilter.
+fn expand_sources(trust: &Trust, sources: &[String]) -> Result<Vec<String>, StartError> {
+    let number = trust.generation().number.to_string();
+    match trust.link_profile().prefilter_bits {
+        None => Ok(Vec::new()),
+        Some(_) if sources.is_empty() => Err(StartError::NoFilterSource),
+        Some(_) => Ok(sources.iter().map(|source| source.replace(GENERATION_PLACEHOLDER, &number)).collect()),
     }
 }

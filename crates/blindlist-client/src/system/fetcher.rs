@@ -7,15 +7,17 @@ use std::thread;
 use std::time::{Duration, SystemTime};
 
 use blindlist_runtime::lock;
-use ureq::http::{HeaderValue, StatusCode, header};
+use ureq::http::{HeaderValue, Response, StatusCode, Uri, header};
 use ureq::tls::{RootCerts, TlsConfig};
-use ureq::{Agent, Proxy};
+use ureq::{Agent, Body, Proxy};
+use url::Url;
 
 use super::proxy::find_proxy;
 use crate::prefilter::STALL_TIMEOUT;
 use crate::{DownloadFault, FetchRequest, FetchResponse, Fetcher, is_url};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(8);
+const MAX_REDIRECT_COUNT: usize = 10;
 
 /// Runs each request on its own thread. Dropping it closes its connections.
 #[derive(Default)]
@@ -33,12 +35,6 @@ impl SystemFetcher {
         Self { delegate, proxy, agent: Mutex::default() }
     }
 
-    /// Also returns the proxy of a request for `url`.
-    fn get_agent(&self, url: &str) -> io::Result<(Agent, Option<Proxy>)> {
-        let proxy = find_proxy(self.proxy.as_ref(), &url.parse().map_err(io::Error::other)?)?;
-        Ok((lock(&self.agent).get_or_insert_with(|| create_agent(proxy.clone())).clone(), proxy))
-    }
-
     fn close_agent(&self) {
         if let Some(agent) = lock(&self.agent).take() {
             agent.shutdown();
@@ -51,14 +47,11 @@ impl Fetcher for SystemFetcher {
         let agent = match &self.delegate {
             _ if !is_url(&request.url) => None,
             Some(delegate) => return delegate.start_fetch(request, response),
-            None => match self.get_agent(&request.url) {
-                Ok(agent) => Some(agent),
-                Err(error) => return response.report_failure(DownloadFault::Unreachable, error),
-            },
+            None => Some((lock(&self.agent).get_or_insert_with(create_agent).clone(), self.proxy.clone())),
         };
         // Without a thread the response is empty, which the loader retries.
         let _ = thread::Builder::new().name("blindlist-fetch".into()).spawn(move || match agent {
-            Some((agent, proxy)) => fetch_url(&agent, proxy, &request, &response)
+            Some((agent, proxy)) => fetch_url(&agent, proxy.as_ref(), &request, &response)
                 .unwrap_or_else(|error| response.report_failure(get_fault(&error), error)),
             None => {
                 read_file(&request, &response).unwrap_or_else(|error| response.report_failure((&error).into(), error))
@@ -78,11 +71,11 @@ impl Drop for SystemFetcher {
     }
 }
 
-fn create_agent(proxy: Option<Proxy>) -> Agent {
+fn create_agent() -> Agent {
     // Android's verifier needs a Java class, which only the application can provide.
     let roots = if cfg!(target_os = "android") { RootCerts::WebPki } else { RootCerts::PlatformVerifier };
     let config = Agent::config_builder()
-        .proxy(proxy)
+        .max_redirects(0)
         .tls_config(TlsConfig::builder().root_certs(roots).build())
         .http_status_as_error(false)
         .accept_encoding("identity")
@@ -96,14 +89,38 @@ fn create_agent(proxy: Option<Proxy>) -> Agent {
     config.build().new_agent()
 }
 
+/// Follows redirects itself, because the proxy depends on the host of each.
+fn send_request(
+    agent: &Agent,
+    proxy: Option<&Proxy>,
+    url: &str,
+    range: Option<&str>,
+) -> Result<Response<Body>, ureq::Error> {
+    let mut url = Url::parse(url).map_err(io::Error::other)?;
+    for _ in 0..=MAX_REDIRECT_COUNT {
+        let uri: Uri = url.as_str().parse().map_err(io::Error::other)?;
+        let mut request = agent.get(&uri).config().proxy(find_proxy(proxy, &uri)?).build();
+        if let Some(range) = range {
+            request = request.header(header::RANGE, range);
+        }
+        let response = request.call()?;
+        match response.headers().get(header::LOCATION).filter(|_| response.status().is_redirection()) {
+            Some(location) => {
+                url = url.join(&String::from_utf8_lossy(location.as_bytes())).map_err(io::Error::other)?
+            }
+            None => return Ok(response),
+        }
+    }
+    Err(ureq::Error::TooManyRedirects)
+}
+
 fn fetch_url(
     agent: &Agent,
-    proxy: Option<Proxy>,
+    proxy: Option<&Proxy>,
     request: &FetchRequest,
     output: &FetchResponse,
 ) -> Result<(), ureq::Error> {
-    let create_request = || agent.get(&request.url).config().proxy(proxy.clone()).build();
-    let partial = request.get_range_header().map(|range| create_request().header(header::RANGE, range).call());
+    let partial = request.get_range_header().map(|range| send_request(agent, proxy, &request.url, Some(&range)));
     // A server that stores the file compressed applies the range to those bytes, and names their size in
     // `Content-Range`. ureq then removes `Content-Length`, which a chunked response lacks too.
     let has_file_size = |value: &HeaderValue| {
@@ -117,7 +134,7 @@ fn fetch_url(
         }
         status => status != StatusCode::RANGE_NOT_SATISFIABLE,
     });
-    let response = partial.map_or_else(|| create_request().call(), Ok)?;
+    let response = partial.map_or_else(|| send_request(agent, proxy, &request.url, None), Ok)?;
     output.set_status(
         response.status().as_u16(),
         response.headers().get(header::RETRY_AFTER).and_then(parse_retry_after),

@@ -11,7 +11,7 @@ use blindlist_link::Schedule;
 use blindlist_runtime::{Executor, Job, OsRandom, Random, Time, lock, lower_thread_priority, read_clock};
 
 use super::SystemFetcher;
-use super::generation_store::GenerationStore;
+use super::file_store::FileStore;
 use crate::prefilter::VersionedFilter;
 use crate::shared::{Notifier, Shared};
 use crate::{Checker, FilterLoader};
@@ -95,11 +95,10 @@ fn scrub_filter(shared: &Shared, round: u64) {
 #[derive(Clone)]
 pub(super) struct LoaderTask {
     pub shared: Arc<Shared>,
-    pub store: Option<Arc<GenerationStore>>,
-    pub sources: Vec<String>,
+    pub store: Option<Arc<FileStore>>,
     pub fetcher: Arc<SystemFetcher>,
-    /// Set by the link thread when it starts new links.
-    pub has_new_network: Arc<AtomicBool>,
+    /// Set for new links, for new filter sources and, without links, for each update.
+    pub is_interrupted: Arc<AtomicBool>,
 }
 
 impl LoaderTask {
@@ -120,9 +119,9 @@ impl LoaderTask {
     }
 
     fn run(self) {
-        let Self { shared, store, sources, fetcher, has_new_network } = self;
-        let mut loader = FilterLoader::new(sources, fetcher, Box::new(OsRandom));
-        (loader.has_new_network, loader.has_links) = (has_new_network, shared.has_links);
+        let Self { shared, store, fetcher, is_interrupted } = self;
+        let mut loader = FilterLoader::new(lock(&shared.filter_sources).clone(), fetcher, Box::new(OsRandom));
+        (loader.is_interrupted, loader.has_links) = (is_interrupted, shared.has_links);
         if let Some(store) = store {
             shared.set_faults(|faults| faults.storage = store.fault);
             store
@@ -144,12 +143,6 @@ impl LoaderTask {
 }
 
 fn install_stored_filter(shared: &Shared, loader: &FilterLoader, filter: VersionedFilter) {
-    // That of another generation only makes URLs suspected, so the links do not learn of it.
-    if filter.version.manifest().deployment != shared.trust.deployment_id() {
-        shared.set_first_filter(filter);
-        shared.update_protection(read_clock().time);
-        return shared.restart_checks(read_clock);
-    }
     let number = filter.get_number();
     loader.install_filter(shared, filter.into(), &read_clock);
     // Until the link thread has taken the file, the status asks for a snapshot.

@@ -1,8 +1,8 @@
 //! The proxy of streams and downloads. One that is configured but cannot be used is an error, never a direct connection.
 
 use std::io;
-use std::net::IpAddr;
 
+use hyper_util::client::proxy::matcher::Matcher;
 use ureq::http::Uri;
 use ureq::{Proxy, ProxyProtocol};
 
@@ -28,46 +28,28 @@ pub(super) fn select_proxy(url: Option<&str>) -> io::Result<Option<Proxy>> {
     url.map(|url| Proxy::new(url).ok().filter(is_http).ok_or_else(create_error)).transpose()
 }
 
-/// Returns whether the `entry` of `NO_PROXY` is a parent domain or a CIDR range of `host`. ureq reads the other forms.
-fn is_host_within(entry: &str, host: &str) -> bool {
-    let Ok(address) = host.trim_matches(['[', ']']).parse::<IpAddr>() else {
-        let normalize_name = |name: &str| name.trim_end_matches('.').to_ascii_lowercase();
-        return normalize_name(host).ends_with(&format!(".{}", normalize_name(entry)));
-    };
-    let Some((network, prefix_length)) = entry.split_once('/') else { return false };
-    let common_length = match (network.parse(), address) {
-        (Ok(IpAddr::V4(network)), IpAddr::V4(address)) => (network.to_bits() ^ address.to_bits()).leading_zeros(),
-        (Ok(IpAddr::V6(network)), IpAddr::V6(address)) => (network.to_bits() ^ address.to_bits()).leading_zeros(),
-        _ => return false,
-    };
-    prefix_length.parse().is_ok_and(|length: u32| length <= common_length)
+/// Returns whether the list `no_proxy` names the host of `target`, a parent domain or a CIDR range of it.
+fn is_excluded(no_proxy: &str, target: &Uri) -> bool {
+    Matcher::builder().all("http://proxy.invalid").no(no_proxy).build_lossy().intercept(target).is_none()
 }
 
-/// Returns `proxy` with `host` as its only exception, so that a redirect to another host still uses it.
-fn exclude_host(proxy: &Proxy, host: &str) -> io::Result<Proxy> {
-    let mut builder = Proxy::builder(proxy.protocol()).host(proxy.host()).port(proxy.port()).no_proxy(host);
-    if let Some(username) = proxy.username() {
-        builder = builder.username(username).password(proxy.password().unwrap_or_default());
-    }
-    builder.resolve_target(proxy.resolve_target()).build().map_err(io::Error::other)
-}
-
-/// Returns `configured`, or else the system's proxy of any protocol, for a request to `target`.
+/// Returns `configured`, or else the system's proxy of any protocol, for one request to `target`.
 pub(super) fn find_proxy(configured: Option<&Proxy>, target: &Uri) -> io::Result<Option<Proxy>> {
-    let entries = std::env::var("NO_PROXY").or_else(|_| std::env::var("no_proxy")).unwrap_or_default();
-    let host = target.host().unwrap_or_default();
-    let is_excluded = configured.is_none() && entries.split(',').any(|entry| is_host_within(entry.trim(), host));
-    match (configured.cloned().or_else(Proxy::try_from_env), iter_variables().next()) {
+    if configured.is_some() {
+        return Ok(configured.cloned());
+    }
+    let no_proxy = std::env::var("NO_PROXY").or_else(|_| std::env::var("no_proxy")).unwrap_or_default();
+    match (Proxy::try_from_env(), iter_variables().next()) {
         // The value may hold a password.
         (None, Some((name, _))) => Err(io::Error::other(format!("{name} is not the URL of a proxy"))),
-        (Some(proxy), _) if is_excluded && !proxy.is_no_proxy(target) => exclude_host(&proxy, host).map(Some),
-        (proxy, _) => Ok(proxy),
+        // ureq knows wildcards, and the exceptions of Windows.
+        (proxy, _) => Ok(proxy.filter(|proxy| !is_excluded(&no_proxy, target) && !proxy.is_no_proxy(target))),
     }
 }
 
 /// Like [`find_proxy`], for a stream to `target`, which needs an HTTP proxy.
 pub(super) fn find_stream_proxy(configured: Option<&Proxy>, target: &Uri) -> io::Result<Option<Proxy>> {
-    let Some(first) = find_proxy(configured, target)?.filter(|proxy| !proxy.is_no_proxy(target)) else {
+    let Some(first) = find_proxy(configured, target)? else {
         return Ok(None);
     };
     let message = format!("the system's proxy uses {}; streams need {HTTP_PROXY_FORM}", first.protocol());
@@ -78,6 +60,10 @@ pub(super) fn find_stream_proxy(configured: Option<&Proxy>, target: &Uri) -> io:
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    fn is_host_within(entry: &str, host: &str) -> bool {
+        is_excluded(entry, &format!("https://{host}/").parse().unwrap())
+    }
 
     #[test]
     fn entry_covers_only_its_subdomains_or_its_range() {

@@ -27,14 +27,13 @@ impl Drop for SnapshotPath {
 }
 
 /// Returns the snapshot in `file`. Without `path` the client neither logs nor removes it.
-pub(super) fn open_snapshot(file: File, path: Option<Arc<SnapshotPath>>) -> Snapshot {
+pub(super) fn open_snapshot(file: File, path: Option<SnapshotPath>) -> Snapshot {
     Snapshot { id: path.as_ref().map_or(0, |path| path.id), storage: Arc::new(SnapshotFile { file, _path: path }) }
 }
 
-/// The file is closed before it is removed, as Windows requires.
 struct SnapshotFile {
     file: File,
-    _path: Option<Arc<SnapshotPath>>,
+    _path: Option<SnapshotPath>,
 }
 
 impl SnapshotStorage for SnapshotFile {
@@ -60,7 +59,7 @@ pub(super) enum FileOutput {
         file: File,
         /// The name of an unfinished download, which outlives this value.
         partial_path: Option<PathBuf>,
-        final_path: Option<Arc<SnapshotPath>>,
+        final_path: Option<SnapshotPath>,
     },
     Memory(Cursor<Vec<u8>>),
 }
@@ -113,9 +112,8 @@ impl SnapshotOutput for FileOutput {
             Self::Memory(cursor) => Box::new(cursor).finish_snapshot(size),
             Self::File { file, partial_path, final_path } => {
                 // A failure leaves a snapshot that does not verify, or one that lasts only while it is open.
-                let _ = (file.set_len(size), file.unlock());
-                let is_renamed =
-                    |to: &Arc<SnapshotPath>| partial_path.is_none_or(|from| fs::rename(from, &to.path).is_ok());
+                let _ = file.set_len(size);
+                let is_renamed = |to: &SnapshotPath| partial_path.is_none_or(|from| fs::rename(from, &to.path).is_ok());
                 open_snapshot(file, final_path.filter(is_renamed))
             }
         }

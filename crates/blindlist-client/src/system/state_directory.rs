@@ -6,11 +6,12 @@ use std::path::{Path, PathBuf};
 
 use blindlist_protocol::Trust;
 
-use super::generation_store::{GenerationStore, create_private_directory, list_entries, remove_entry};
+use super::file_store::{FileStore, create_private_directory, list_entries, remove_entry};
 use crate::StorageFault;
 
 const LOCK_NAME: &str = "blindlist.lock";
-const GENERATION_PREFIX: &str = "blindlist-generation-";
+/// The start of the deployment's ID follows it.
+const STORE_PREFIX: &str = "blindlist-generation-";
 
 /// The library touches only the entries whose names start with `blindlist`.
 pub(super) struct StateDirectory {
@@ -33,41 +34,27 @@ impl StateDirectory {
         Self { lock_file: prepare_directory(&path, 0o002).and_then(|()| acquire_lock(&path.join(LOCK_NAME))), path }
     }
 
-    /// Returns the store of the generation of `trust`.
-    pub fn open_store(&self, trust: &Trust) -> GenerationStore {
-        let path = self.path.join(format!("{GENERATION_PREFIX}{}", &trust.deployment_id().to_string()[..16]));
+    /// Returns the store of the deployment of `trust`, and removes the files that this store does not need.
+    pub fn open_store(&self, trust: &Trust) -> FileStore {
+        let path = self.path.join(format!("{STORE_PREFIX}{}", &trust.deployment_id().to_string()[..16]));
         let result = self.lock_file.as_ref().map_err(|&fault| fault).and_then(|_| {
             if !path.symlink_metadata().is_ok_and(|metadata| metadata.is_dir()) {
                 remove_entry(&path);
             }
             prepare_directory(&path, 0o1077)
         });
+        let store = FileStore::new(path, result.err());
         if let Err(fault) = result {
             tracing::warn!("state_directory {} is not written: {fault:?}", self.path.display());
+            return store;
         }
-        GenerationStore::new(path, result.err())
-    }
-
-    /// Like [`open_store`](Self::open_store), at a start. The store replaces every other generation's.
-    pub fn open_first_store(&self, trust: &Trust) -> GenerationStore {
-        let mut store = self.open_store(trust);
         store.remove_unused_files();
-        if trust.link_profile().prefilter_bits.is_none() {
-            self.remove_other_generations(&[&store]);
-        }
-        store.predecessors = Vec::from_iter(self.list_other_generations(&[&store])).into();
+        let is_store =
+            |path: &Path| path.file_name().is_some_and(|name| name.to_string_lossy().starts_with(STORE_PREFIX));
+        list_entries(&self.path)
+            .filter(|path| is_store(path) && *path != store.path)
+            .for_each(|path| remove_entry(&path));
         store
-    }
-
-    /// Removes the files of every generation other than those of `stores`.
-    pub fn remove_other_generations(&self, stores: &[&GenerationStore]) {
-        self.list_other_generations(stores).filter(|_| self.lock_file.is_ok()).for_each(|path| remove_entry(&path));
-    }
-
-    fn list_other_generations(&self, stores: &[&GenerationStore]) -> impl Iterator<Item = PathBuf> {
-        let is_generation =
-            |path: &PathBuf| path.file_name().is_some_and(|name| name.to_string_lossy().starts_with(GENERATION_PREFIX));
-        list_entries(&self.path).filter(is_generation).filter(|path| stores.iter().all(|store| store.path != *path))
     }
 }
 
@@ -161,7 +148,6 @@ mod tests {
             open_store().save_directory(Operator::A, &Signed::sign(directory, &DEPLOYMENT.root_secrets[signer_index]));
 
             let (store, random) = (Arc::new(open_store()), Box::new(SeededRandom::new(0)));
-            store.remove_unused_files();
             let options = ClientOptions::default();
             let (mut node, _) = ClientNode::with_store(
                 &config,

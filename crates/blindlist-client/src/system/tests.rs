@@ -16,7 +16,7 @@ use blindlist_server::FilterWriter;
 use blindlist_table::{Location, PopularSites, PrefilterState, Record, Table, ThreatType};
 use blindlist_url::hash_expression;
 
-use super::generation_store::{GenerationStore, list_entries};
+use super::file_store::{FileStore, list_entries};
 use super::snapshot_file::FileOutput;
 use super::state_directory::StateDirectory;
 use crate::prefilter::{ClientStore, SnapshotOutput, VersionedFilter};
@@ -25,7 +25,7 @@ use crate::*;
 const RECORD_COUNT: u64 = 5000;
 const TIMEOUT: Duration = Duration::from_secs(60);
 
-/// A generation whose operators never answer, and its static files.
+/// A deployment whose operators never answer, and its static files.
 struct Fixture {
     config: ClientConfig,
     trust: Arc<Trust>,
@@ -38,7 +38,7 @@ fn compute_hash(index: u64) -> [u8; 32] {
 }
 
 impl Fixture {
-    /// All generations have the same roots.
+    /// All deployments have the same roots.
     fn new(generation_number: u32) -> Self {
         let (mut spec, mut sockets) =
             (DeploymentSpec::with_load(Profile::Fleet, 7000, 30_000, 1, 1).unwrap(), Vec::new());
@@ -95,13 +95,13 @@ impl Fixture {
         self.download_to_store(&self.open_store(), sources)
     }
 
-    fn open_store(&self) -> Arc<GenerationStore> {
-        Arc::new(StateDirectory::open(&self.get_path("state")).open_first_store(&self.trust))
+    fn open_store(&self) -> Arc<FileStore> {
+        Arc::new(StateDirectory::open(&self.get_path("state")).open_store(&self.trust))
     }
 
     fn download_to_store(
         &self,
-        store: &Arc<GenerationStore>,
+        store: &Arc<FileStore>,
         sources: Vec<String>,
     ) -> Result<VersionedFilter, DownloadFault> {
         let (options, create_random) = (ClientOptions::default(), || Box::new(SeededRandom::new(0)));
@@ -209,7 +209,7 @@ fn change_of_network_or_stop_ends_a_stalled_download_which_then_resumes() {
         assert_eq!(events.recv_timeout(TIMEOUT), Ok("stalled"));
         wait_until(|| find_entry(&find_entry(&state, "generation"), "partial").metadata().unwrap().len() > 0);
         if is_stopped {
-            let shared = Arc::downgrade(&client.checker().get_shared());
+            let shared = Arc::downgrade(client.checker().get_shared());
             drop(client);
             assert_eq!(shared.strong_count(), 0, "a thread has outlived its client");
             client = fixture.start_client(state, url);
@@ -341,13 +341,13 @@ fn client_starts_and_reports_the_cause_if_it_cannot_write_its_state_directory() 
 }
 
 #[test]
-fn two_connections_of_one_store_keep_their_snapshots_until_neither_the_log_nor_they_need_them() {
+fn store_keeps_only_the_snapshot_that_its_log_names() {
     let fixture = Fixture::new(1);
     let store = fixture.open_store();
-    let [active, previous] =
+    let [first, second] =
         [(); 2].map(|()| fixture.download_to_store(&store, vec![fixture.get_source("files")]).unwrap());
-    assert_eq!(store.save_filter(&active), Ok(()));
-    drop((active, previous));
+    assert_eq!(store.save_filter(&first), Ok(()));
+    drop((first, second));
     assert_eq!(list_entries(&store.path).filter(|path| path.extension() == Some("snapshot".as_ref())).count(), 1);
     assert!(fixture.open_store().load_filter(&fixture.trust).is_some());
 }
@@ -375,28 +375,41 @@ fn snapshot_that_was_deleted_or_kept_in_memory_is_stored_with_the_next_version()
 }
 
 #[test]
-fn cancelling_a_move_does_not_wait_for_its_blocked_fetcher() {
+fn new_filter_sources_do_not_wait_for_a_blocked_fetcher() {
     struct BlockingFetcher(mpsc::Sender<&'static str>, std::sync::Mutex<mpsc::Receiver<()>>);
     impl Fetcher for BlockingFetcher {
         fn start_fetch(&self, _: FetchRequest, _: FetchResponse) {
             let _ = (self.0.send("started"), self.1.lock().unwrap().recv_timeout(TIMEOUT), self.0.send("returned"));
         }
     }
-    let ([old, new], (sender, events), (release_sender, releases)) =
-        ([1, 2].map(Fixture::new), mpsc::channel(), mpsc::channel());
+    let (fixture, (sender, events), (release_sender, releases)) = (Fixture::new(1), mpsc::channel(), mpsc::channel());
     let options = ClientOptions {
-        filter_sources: vec![old.get_source("files")],
+        filter_sources: vec!["https://mirror.test".into()],
         fetcher: Some(Arc::new(BlockingFetcher(sender, releases.into()))),
         ..ClientOptions::default()
     };
-    let client = Client::start(&old.config, options).unwrap();
-    client.update_config(&new.config, Some(vec!["https://mirror.test".into()])).unwrap();
+    let client = Client::start(&fixture.config, options).unwrap();
     assert_eq!(events.recv_timeout(TIMEOUT), Ok("started"));
-    client.update_config(&old.config, None).unwrap();
+    client.update_config(&fixture.config, Some(vec![fixture.get_source("files")])).unwrap();
     assert_eq!(events.try_recv().ok(), None);
     drop(release_sender);
+    wait_until(|| is_suspected(&client, "7.test"));
     drop(client);
     assert_eq!((events.try_recv(), events.try_recv()), (Ok("returned"), Err(mpsc::TryRecvError::Disconnected)));
+}
+
+#[test]
+fn new_filter_source_with_a_generation_placeholder_ends_a_stalled_download() {
+    let fixture = Fixture::new(2);
+    let (url, events) = fixture.start_stalling_server();
+    let client = fixture.start_client(fixture.get_path("state"), url);
+    assert_eq!(events.recv_timeout(TIMEOUT), Ok("stalled"));
+    symlink(fixture.get_path("files"), fixture.get_path("g2")).unwrap();
+    client.update_config(&fixture.config, Some(vec![fixture.get_source("g{generation}")])).unwrap();
+    wait_until(|| {
+        assert_eq!(client.checker().get_status(read_clock()).download_fault, None);
+        is_suspected(&client, "7.test")
+    });
 }
 
 #[test]
@@ -459,23 +472,17 @@ fn snapshot_continues_in_memory_when_a_write_fails() {
 }
 
 #[test]
-fn prefilter_of_the_previous_generation_suspects_until_the_new_one_is_stored() {
+fn other_deployment_needs_a_new_client_which_replaces_the_stored_prefilter() {
     let (old, new) = (Fixture::new(1), Fixture::new(2));
-    old.download_filter(vec![old.get_source("files")]).unwrap();
+    let client = old.start_client(old.get_path("state"), old.get_source("files"));
+    let result = client.update_config(&new.config, Some(vec![new.get_source("missing")]));
+    assert!(matches!(result, Err(StartError::NeedsNewClient)), "{result:?}");
+    wait_until(|| is_suspected(&client, "7.test"));
     let old_directory = find_entry(&old.get_path("state"), "generation");
-    let start_client = || {
-        let client = new.start_client(old.get_path("state"), new.get_source("later"));
-        wait_until(|| client.checker().get_status(read_clock()).download_fault == Some(DownloadFault::Missing));
-        assert!(is_suspected(&client, "7.test") && client.checker().get_status(read_clock()).filter_version.is_none());
-        client
-    };
-    drop(start_client());
-    let client = start_client();
-    fs::rename(new.get_path("files"), new.get_path("later")).unwrap();
-    wait_until(|| {
-        assert!(is_suspected(&client, "7.test"));
-        !old_directory.exists()
-    });
+    drop(client);
+    let client = new.start_client(old.get_path("state"), new.get_source("files"));
+    wait_until(|| is_suspected(&client, "7.test"));
+    assert!(!old_directory.exists());
 }
 
 #[test]
@@ -487,7 +494,7 @@ fn state_directory_of_release_0_2_0_opens() {
     let config: ClientConfig = toml::from_slice(&fs::read(state.join("client.toml")).unwrap()).unwrap();
     let trust = Trust::new(&config.trust).unwrap();
     for _ in 0..2 {
-        let store = StateDirectory::open(&state).open_first_store(&trust);
+        let store = StateDirectory::open(&state).open_store(&trust);
         let filter = store.load_filter(&trust).unwrap();
         // The second site is in the log, and not in the snapshot.
         let is_matched = |site| filter.contents.filter.locate(&hash_expression(site)).unwrap() != Location::Absent;

@@ -128,10 +128,11 @@ impl ListView {
 
     /// Compares the prefilter with the links' manifest `current`. Call [`set_version`](Self::set_version) afterwards.
     pub fn compare_filter_history(&mut self, current: Option<&Manifest>) {
-        self.is_filter_replaced = self.filter.as_ref().zip(current).is_some_and(|(filter, current)| {
-            let manifest = filter.version.manifest();
-            current.deployment != manifest.deployment || current.replaces(manifest)
-        });
+        self.is_filter_replaced = self
+            .filter
+            .as_ref()
+            .zip(current)
+            .is_some_and(|(filter, current)| current.replaces(filter.version.manifest()));
     }
 
     /// Returns the previous prefilter, so that the caller frees it without holding a lock.

@@ -57,7 +57,6 @@ pub struct SocketDriver {
     waker: DriverWaker,
     timer: Timer,
     monitor: NetworkMonitor,
-    bind_address: SocketAddr,
     socket: ClientSocket,
     /// Whether datagrams may be queued for which no further event will come.
     has_backlog: bool,
@@ -66,12 +65,12 @@ pub struct SocketDriver {
 }
 
 impl SocketDriver {
-    /// Binds a socket to `address`. The network has changed whenever the local address that reaches `peer` has.
+    /// Binds a socket to `address`. The network has changed whenever the local addresses that reach `peers` have.
     ///
     /// The driver adds to `counters` and follows `partition`, which other drivers may use too.
     pub fn bind(
         address: SocketAddr,
-        peer: SocketAddr,
+        peers: &[SocketAddr],
         counters: Arc<DriverCounters>,
         partition: PartitionSwitch,
     ) -> io::Result<Self> {
@@ -80,8 +79,7 @@ impl SocketDriver {
             events: Events::with_capacity(8),
             waker: DriverWaker(Arc::new(Waker::new(poll.registry(), WAKER_TOKEN)?)),
             timer: Timer::new(poll.registry())?,
-            monitor: NetworkMonitor::new(poll.registry(), peer),
-            bind_address: address,
+            monitor: NetworkMonitor::new(poll.registry(), peers),
             socket: ClientSocket::bind(address, poll.registry(), counters, partition)?,
             has_backlog: false,
             receive_buffer: vec![0; MAX_DATAGRAM_SIZE],
@@ -100,12 +98,13 @@ impl SocketDriver {
         stream.register(self.poll.registry(), STREAM_TOKEN)
     }
 
-    /// Moves to a new port, unless the address given to [`bind`](Self::bind) names one.
-    pub fn change_port(&mut self) -> io::Result<()> {
-        if self.bind_address.port() == 0 {
+    /// Moves to a new port of `address`, unless that names one, and follows the routes to `peers` from now on.
+    pub fn change_port(&mut self, address: SocketAddr, peers: &[SocketAddr]) -> io::Result<()> {
+        self.monitor.set_peers(peers);
+        if address.port() == 0 {
             // The previous socket is still open, so the port differs.
             let (counters, partition) = (Arc::clone(&self.socket.counters), self.socket.partition.clone());
-            self.socket = ClientSocket::bind(self.bind_address, self.poll.registry(), counters, partition)?;
+            self.socket = ClientSocket::bind(address, self.poll.registry(), counters, partition)?;
         }
         Ok(())
     }

@@ -125,7 +125,7 @@ impl Listener {
         let (incoming, outgoing, connection_count) = Default::default();
         let waker = Waker::new(poll.registry(), LISTENER_TOKEN)?;
         Ok(Self {
-            tls_config: Arc::new(create_tls_config(certificate).map_err(|error| {
+            tls_config: Arc::new(create_tls_server_config(certificate).map_err(|error| {
                 io::Error::other(format!(
                     "certificate_file needs a certificate chain and its private key as PEM: {error}"
                 ))
@@ -249,7 +249,8 @@ impl Listener {
     }
 }
 
-fn create_tls_config(pem: &[u8]) -> Result<ServerConfig, Box<dyn std::error::Error>> {
+/// Returns the configuration of a TLS server whose certificate chain and private key are in `pem`.
+pub fn create_tls_server_config(pem: &[u8]) -> Result<ServerConfig, Box<dyn std::error::Error>> {
     let (chain, key) =
         (CertificateDer::pem_slice_iter(pem).collect::<Result<_, _>>()?, PrivateKeyDer::from_pem_slice(pem)?);
     let builder = ServerConfig::builder_with_provider(get_crypto_provider()).with_safe_default_protocol_versions()?;

@@ -20,7 +20,10 @@ use tungstenite::{Bytes, Message, WebSocket};
 
 pub use self::client::{ClientStream, HttpProxy};
 #[cfg(feature = "server")]
-pub use self::{listener::StreamLimits, server_node::StreamNode};
+pub use self::{
+    listener::{StreamLimits, create_tls_server_config},
+    server_node::StreamNode,
+};
 
 /// More than any datagram of a client link.
 const MAX_MESSAGE_SIZE: usize = 2048;

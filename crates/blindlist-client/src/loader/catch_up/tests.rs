@@ -135,7 +135,7 @@ fn update_at_damaged_mirror(spare_size: i64, minute_count: u64) -> Option<u64> {
     loader.budget.insert(DownloadBudget::default()).charge_bytes(used_size);
     for minute in 0..minute_count {
         checker.get_shared().set_needs_filter_file(true);
-        loader.has_new_network.store(minute % 5 == 0, std::sync::atomic::Ordering::Relaxed);
+        loader.is_interrupted.store(minute % 5 == 0, std::sync::atomic::Ordering::Relaxed);
         loader.update_filter(&checker, || Now { time: Time(minute * 60_000_000_000), unix_seconds: minute * 60 });
         assert!(minute > 0 || checker.get_filter_number() == Some(1), "the first attempt must use the delta");
     }
@@ -200,7 +200,7 @@ fn update_with_faulty_delta(name_prefix: &str, apply_fault: fn(&Path)) -> (Optio
     let mut has_fetched_snapshot = false;
     for minute in 0..13 {
         checker.get_shared().set_needs_filter_file(true);
-        loader.has_new_network.store(minute % 5 == 0, std::sync::atomic::Ordering::Relaxed);
+        loader.is_interrupted.store(minute % 5 == 0, std::sync::atomic::Ordering::Relaxed);
         loader.update_filter(&checker, || Now { time: Time(minute * 60_000_000_000), unix_seconds: minute * 60 });
         assert!(minute >= 10 || checker.get_filter_number() == Some(5), "minute={minute}");
         // Only verified snapshots are left out of the stored budget.

@@ -1,4 +1,4 @@
-//! The files of one generation in the state directory.
+//! The files of one deployment in the state directory.
 //!
 //! Everything is verified when it is loaded, and whatever fails is fetched again. So a write that fails costs only a
 //! later download.
@@ -12,16 +12,15 @@
 //! | `confirmed-*.directory` | The newest directory of each operator. |
 
 use std::collections::BTreeMap;
-use std::fs::{self, File, TryLockError};
+use std::fs::{self, File};
 use std::io::{self, ErrorKind, Read, Write};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::{Arc, Mutex, Weak};
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use blindlist_protocol::{
-    Digest, Directory, FileId, IssuedVersion, KeyStatement, Operator, Party, SavedVersion, Signed, Trust, decode,
-    encode,
+    Digest, Directory, FileId, IssuedVersion, KeyStatement, Operator, Party, Signed, Trust, decode, encode,
 };
 use blindlist_runtime::{OsRandom, Random, Time, lock, read_clock};
 use blindlist_table::SnapshotStorage;
@@ -45,17 +44,13 @@ const COPY_BUFFER_SIZE: usize = 256 << 10;
 /// A copy of a snapshot fills a nearly full disk for a moment, so it is not repeated for each version.
 const COPY_RETRY_INTERVAL: Duration = Duration::from_secs(240);
 
-/// The stored prefilter and directories of one generation.
-pub(super) struct GenerationStore {
+/// The stored prefilter and directories of one deployment.
+pub(super) struct FileStore {
     pub path: PathBuf,
     /// Why the store is only read.
     pub fault: Option<StorageFault>,
-    /// The directories of other generations. They stay until this store has saved a prefilter.
-    pub predecessors: Mutex<Vec<PathBuf>>,
-    /// The snapshot that the log on disk names. Any other is removed when nothing reads it.
+    /// The snapshot that the log on disk names. Any other is removed.
     logged_id: Arc<AtomicU64>,
-    /// The snapshots that any connection of the client reads or writes.
-    open_snapshots: Mutex<Vec<Weak<SnapshotPath>>>,
     log: Mutex<Option<OpenLog>>,
     copy_retry_time: Mutex<Time>,
     /// The key statements and directories, by file name. The client gets each only once.
@@ -74,45 +69,30 @@ struct OpenLog {
     newest: VersionedFilter,
 }
 
-impl GenerationStore {
+impl FileStore {
     pub fn new(path: PathBuf, fault: Option<StorageFault>) -> Self {
         Self {
             path,
             fault,
-            predecessors: Mutex::default(),
             logged_id: Arc::default(),
-            open_snapshots: Mutex::default(),
             log: Mutex::default(),
             copy_retry_time: Mutex::default(),
             documents: Mutex::default(),
         }
     }
 
-    /// Returns the stored prefilter of this generation, or else of a predecessor, if a publisher has signed its digest.
+    /// Returns the stored prefilter, if a publisher has signed its digest.
     ///
     /// It is a prefilter of any age: it proves nothing until both operators list its manifest.
     pub fn load_filter(&self, trust: &Trust) -> Option<VersionedFilter> {
-        let predecessors = lock(&self.predecessors).clone();
-        [&self.path].into_iter().chain(&predecessors).find_map(|directory| {
-            let LoggedFilter { snapshot_id: id, manifest, changes } =
-                decode_log(&read_file(&directory.join(LOG_NAME))?)?;
-            let version = IssuedVersion::verify_stored(&manifest, trust).ok()?.confirm(|_, _| true)?;
-            let is_owned = *directory == self.path && self.fault.is_none();
-            let file = open_regular_file(&directory.join(get_snapshot_name(id)))?;
-            let contents = FilterContents::open(
-                &version,
-                open_snapshot(file, is_owned.then(|| self.create_snapshot_path(id))),
-                &changes,
-            )?;
-            if is_owned {
-                self.logged_id.store(id, Ordering::Relaxed);
-            }
-            Some(VersionedFilter {
-                version: version.into(),
-                signed_manifest: manifest.into(),
-                contents: contents.into(),
-            })
-        })
+        let LoggedFilter { snapshot_id: id, manifest, changes } = decode_log(&read_file(&self.path.join(LOG_NAME))?)?;
+        let issued = IssuedVersion::verify(&manifest, &trust.to_historical(), manifest.get_unverified().issue_time);
+        let version = issued.ok()?.confirm(|_, _| true)?;
+        let file = open_regular_file(&self.path.join(get_snapshot_name(id)))?;
+        let snapshot = open_snapshot(file, self.fault.is_none().then(|| self.create_snapshot_path(id)));
+        let contents = FilterContents::open(&version, snapshot, &changes)?.into();
+        self.logged_id.store(id, Ordering::Relaxed);
+        Some(VersionedFilter { version: version.into(), signed_manifest: manifest.into(), contents })
     }
 
     /// Removes what an earlier run has left unfinished, other than a partial download. Call it before any other use.
@@ -122,27 +102,15 @@ impl GenerationStore {
         used_names.extend(Party::ALL.map(get_key_statement_name));
         used_names.extend([BUDGET_NAME, CLOCK_SKEW_NAME].map(String::from));
         used_names.extend(log.into_iter().flat_map(|log| [get_snapshot_name(log.snapshot_id), LOG_NAME.into()]));
-        for path in list_entries(&self.path).filter(|_| self.fault.is_none()) {
+        for path in list_entries(&self.path) {
             if !is_regular_file(&path) || !is_partial(&path) && !used_names.iter().any(|name| path.ends_with(name)) {
                 remove_entry(&path);
             }
         }
     }
 
-    /// All users of the snapshot `id` share the result, so that only the last one removes the file.
-    fn create_snapshot_path(&self, id: u64) -> Arc<SnapshotPath> {
-        let mut open_snapshots = lock(&self.open_snapshots);
-        open_snapshots.retain(|snapshot| snapshot.strong_count() > 0);
-        if let Some(snapshot) = open_snapshots.iter().filter_map(Weak::upgrade).find(|snapshot| snapshot.id == id) {
-            return snapshot;
-        }
-        let snapshot = Arc::new(SnapshotPath {
-            id,
-            path: self.path.join(get_snapshot_name(id)),
-            logged_id: Arc::clone(&self.logged_id),
-        });
-        open_snapshots.push(Arc::downgrade(&snapshot));
-        snapshot
+    fn create_snapshot_path(&self, id: u64) -> SnapshotPath {
+        SnapshotPath { id, path: self.path.join(get_snapshot_name(id)), logged_id: Arc::clone(&self.logged_id) }
     }
 
     fn get_partial_path(&self, download: FileId) -> PathBuf {
@@ -166,18 +134,12 @@ impl GenerationStore {
         Ok(FileOutput::File { file, partial_path, final_path: Some(final_path) })
     }
 
-    /// Fails if another connection of this client is downloading the same snapshot.
     fn open_partial(&self, path: PathBuf) -> io::Result<(File, PathBuf)> {
         let is_resumable = |other: &PathBuf| *other == path && is_regular_file(other) && !has_other_name(other);
-        let is_locked = |other: &PathBuf| {
-            open_regular_file(other).is_some_and(|file| matches!(file.try_lock(), Err(TryLockError::WouldBlock)))
-        };
         list_entries(&self.path)
-            .filter(|other| is_partial(other) && !is_resumable(other) && (*other == path || !is_locked(other)))
+            .filter(|other| is_partial(other) && !is_resumable(other))
             .for_each(|other| remove_entry(&other));
-        let file = File::options().read(true).write(true).create(true).truncate(false).open(&path)?;
-        file.try_lock()?;
-        Ok((file, path))
+        Ok((File::options().read(true).write(true).create(true).truncate(false).open(&path)?, path))
     }
 
     /// Replaces the file `name` atomically, and returns it positioned at its end.
@@ -216,9 +178,12 @@ impl GenerationStore {
             0 => draw_snapshot_id(),
             id => id,
         };
-        let snapshot = self.create_snapshot_path(id);
-        let snapshot_file = match File::options().write(true).open(&snapshot.path) {
-            Err(error) if error.kind() == ErrorKind::NotFound => self.copy_snapshot(&**storage, id)?,
+        let mut _unlogged_copy = None;
+        let snapshot_file = match File::options().write(true).open(self.path.join(get_snapshot_name(id))) {
+            Err(error) if error.kind() == ErrorKind::NotFound => {
+                _unlogged_copy = Some(self.create_snapshot_path(id));
+                self.copy_snapshot(&**storage, id)?
+            }
             result => result?,
         };
         if let Some(mut log) = log.filter(|log| log.size < MAX_LOG_SIZE && is_regular_file(&self.path.join(LOG_NAME))) {
@@ -229,9 +194,8 @@ impl GenerationStore {
         snapshot_file.sync_all()?;
         let contents = encode_record(id, filter, None);
         let file = self.replace_file(LOG_NAME, &contents)?;
-        // This removes the previous snapshot, unless a connection still reads it.
+        // This removes the previous snapshot. Checks that still read it keep their open file.
         drop(self.create_snapshot_path(self.logged_id.swap(id, Ordering::Relaxed)));
-        lock(&self.predecessors).drain(..).for_each(|path| remove_entry(&path));
         Ok(OpenLog { file, size: contents.len(), newest })
     }
 
@@ -255,7 +219,7 @@ impl GenerationStore {
     }
 }
 
-impl ClientStore for GenerationStore {
+impl ClientStore for FileStore {
     fn create_snapshot(&self, download: Option<FileId>) -> Box<dyn SnapshotOutput> {
         match self.log_failure(self.open_output(download)) {
             Some(output) => Box::new(output),
@@ -308,10 +272,6 @@ impl ClientStore for GenerationStore {
                 || self.log_failure(self.replace_file(name, &document.contents)).is_some();
         }
         documents.values().all(|document| document.is_written)
-    }
-
-    fn get_saved_version(&self) -> Option<Arc<SavedVersion>> {
-        lock(&self.log).as_ref().map(|log| Arc::clone(&log.newest.version))
     }
 
     fn save_directory(&self, operator: Operator, directory: &Signed<Directory>) {

@@ -1,0 +1,45 @@
+"""CLI5, CLI17: an agent whose client file names another deployment answers from it, with the same process and port.
+
+This script passes the Safe Browsing socket as systemd does. --control restarts the agent instead.
+"""
+
+import json
+import socket
+import subprocess
+import urllib.request
+
+from common import BINARY, IS_CONTROL, Agent, Cluster, print_log, run_test, wait_until
+
+
+def is_listed(url: str) -> bool:
+    with urllib.request.urlopen(f"http://127.0.0.1:9830/v5/urls:search?urls={url}", timeout=20) as response:
+        return bool(json.load(response).get("threats"))
+
+
+def test_adoption(directory: str) -> bool:
+    old = Cluster(f"{directory}/old")
+    new = Cluster(f"{directory}/new", base_port=15000)
+    new.publish_update(["only-new.test"])
+    agent = Agent(f"{directory}/agent", old.client_file, [old.filter_directory])
+    listener = socket.create_server(("127.0.0.1", 9830))
+
+    def restart_agent() -> None:
+        agent.stop_process()
+        script = 'LISTEN_PID=$$ LISTEN_FDS=1 exec "$@" 3<&0 </dev/null'
+        command = ["bash", "-c", script, "_", BINARY, "agent", "--config", f"{agent.directory}/config.toml"]
+        agent.process = subprocess.Popen(command, stdin=listener)
+
+    restart_agent()
+    assert wait_until(lambda: is_listed("listed-1.example") and not is_listed("only-new.test"), 30)
+    has_adopted = True
+    for cluster in [new, old]:
+        agent.reload_config(cluster.client_file, [cluster.filter_directory])
+        if IS_CONTROL:
+            restart_agent()
+        expected = cluster is new
+        has_adopted &= wait_until(lambda expected=expected: is_listed("only-new.test") == expected, 30)
+        print_log(f"has_adopted={has_adopted}", agent.get_status())
+    return not has_adopted or agent.process.poll() is not None
+
+
+run_test(test_adoption)
