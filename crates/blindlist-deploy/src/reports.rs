@@ -39,13 +39,10 @@ pub struct ServerReport {
     /// The last Unix second at which the node's delegation is valid.
     pub delegation_not_after: u64,
     /// The delegation that the node uses.
-    #[serde(default)]
-    pub delegation: Option<Signed<Delegation>>,
+    pub delegation: Signed<Delegation>,
     /// The serials of the key statements of `a`, `b` and the publisher that the node holds, or 0.
-    #[serde(default)]
     pub key_statement_serials: [u16; 3],
     /// Whether the previous process of the data directory was killed, panicked or lost power.
-    #[serde(default)]
     pub follows_crash: bool,
     /// The status of its state machine.
     #[serde(flatten)]
@@ -53,8 +50,6 @@ pub struct ServerReport {
 }
 
 /// The status of a server's state machine. Each role has required fields that no other has.
-///
-/// A field may have a default only if release 0.2.0 lacks it and [`RestartChecker`](crate::RestartChecker) does not read it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(untagged)]
 #[allow(missing_docs, reason = "the names are the roles")]

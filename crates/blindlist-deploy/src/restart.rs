@@ -5,7 +5,6 @@ use std::time::Duration;
 
 use blindlist_api::management::{Health, NotReadyCause};
 use blindlist_protocol::{DeploymentSpec, NodeId, Role, STORE_COUNT, STORE_QUORUM};
-use blindlist_runtime::read_clock;
 use blindlist_server::DirectorySummary;
 
 use crate::reports::{RoleReport, StatusReport};
@@ -53,10 +52,6 @@ impl NodeView {
         let uptime = Duration::from_millis(report.traffic.uptime_ms);
         let mut view = Self { has_report: true, health: report.health, uptime, ..Self::default() };
         let Some(server) = report.details.process.as_server() else { return Self { is_unreadable: true, ..view } };
-        // Release 0.2.0 reports no cause, and stays ready.
-        if view.health.cause.is_none() && server.delegation_not_after < read_clock().unix_seconds {
-            view.health = Health::new(view.health.version, Some(NotReadyCause::DelegationExpired));
-        }
         match &server.role {
             RoleReport::Frontend(report) => {
                 view.versions = report.versions.iter().map(|version| version.number).collect();
@@ -429,39 +424,6 @@ mod tests {
         assert!(checker.is_safe("a-frontend-0") && !checker.is_safe("a-frontend-0 a-frontend-1"));
     }
 
-    /// Returns the checker for the reports of a healthy `fleet` cluster of release 0.2.0, after `edit_details`.
-    fn read_release_0_2_0(name: &str, edit_details: impl Fn(&mut serde_json::Value)) -> RestartChecker {
-        let parse_report = |line| {
-            let mut report: serde_json::Value = serde_json::from_str(line).unwrap();
-            report["details"]["delegation_not_after"] = u64::MAX.into();
-            if report["name"] == name {
-                edit_details(&mut report["details"]);
-            }
-            serde_json::from_value::<StatusReport>(report).unwrap()
-        };
-        let reports: Vec<_> = include_str!("../fixtures/status-0.2.0.jsonl").lines().map(parse_report).collect();
-        let reports = reports.iter().map(|report| (report.name.get_node().unwrap(), Some(report)));
-        RestartChecker::new(DeploymentSpec::new(Profile::Fleet, 1000).unwrap(), reports)
-    }
-
-    #[test]
-    fn reports_of_release_0_2_0_permit_a_restart_unless_a_field_is_missing_or_the_delegation_has_expired() {
-        for (name, field, stopping) in [
-            ("a-frontend-0", "oldest_used_version", "a-frontend-0"),
-            ("a-frontend-0", "confirmed_lease_count", "a-frontend-0"),
-            ("a-frontend-0", "unusable_workers", "a-worker-0"),
-            ("a-worker-1", "held_versions", "a-worker-0"),
-            ("a-store-1", "is_voter", "a-store-0"),
-            ("publisher-0", "replica", "publisher-0"),
-        ] {
-            assert!(read_release_0_2_0(name, |_| {}).is_safe(stopping), "{stopping}");
-            let checker = read_release_0_2_0(name, |details| drop(details.as_object_mut().unwrap().remove(field)));
-            assert!(!checker.is_safe(stopping) && checker.is_safe("b-store-0"), "{name} without {field}");
-            let checker = read_release_0_2_0(stopping, |details| details["delegation_not_after"] = 1.into());
-            assert!(!checker.is_safe(stopping), "{stopping} has expired");
-        }
-    }
-
     #[test]
     fn node_without_a_report_is_assumed_to_serve() {
         let mut checker = create_checker(Profile::Fleet);
@@ -477,12 +439,6 @@ mod tests {
         let leader = checker.get_view("a-store-0").clone();
         checker.nodes.insert(parse_node("publisher-1"), leader);
         assert!(checker.is_safe("publisher-0"));
-    }
-
-    #[test]
-    fn store_that_lacks_a_saved_version_is_not_part_of_a_quorum() {
-        let checker = read_release_0_2_0("a-store-1", |details| details["replica"]["versions_behind"] = 1.into());
-        assert!(checker.is_safe("a-store-1") && !checker.is_safe("a-store-0"));
     }
 
     #[test]

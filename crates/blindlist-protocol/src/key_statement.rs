@@ -1,8 +1,11 @@
 //! A party's signed statement of its root keys and revoked node keys. `docs/keys.md` describes its use.
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use crate::{ByteArray, Party, PublicKey, SecretKey, Signable, Signed, TrustError};
+use crate::party_format::PartyFormat;
+use crate::{
+    ByteArray, Delegation, NodeId, Party, PublicKey, Role, SecretKey, Signable, Signed, TrustError, VersionId, encode,
+};
 
 /// The first bytes of a node's Ed25519 key. A delegation fixes the key, so its holder cannot choose another ID.
 pub type KeyId = ByteArray<8>;
@@ -21,9 +24,31 @@ impl Signable for RootRotation {
     const CONTEXT: &'static str = "blindlist root rotation v1";
 }
 
-/// The state of one party's keys in every generation, signed by its newest root.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// The lowest valid [`Delegation::key_serial`] of one node.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
+pub struct MinKeySerial {
+    /// The role of the node.
+    pub role: Role,
+    /// The index of the node.
+    pub index: u32,
+    /// It is positive.
+    pub serial: u16,
+}
+
+/// A saved version that a root declares genuine, with its ancestors, although revoked keys may have signed them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct NamedVersion {
+    /// Counts the versions that the party has named, from 1.
+    pub serial: u16,
+    /// The version.
+    pub id: VersionId,
+}
+
+/// The state of one party's keys, signed by its newest root.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(remote = "Self", deny_unknown_fields)]
 pub struct KeyStatement {
     /// The holder of the keys.
     pub party: Party,
@@ -35,6 +60,33 @@ pub struct KeyStatement {
     pub previously_revoked: Option<Vec<KeyId>>,
     /// The keys that were revoked since the last rotation, in that order.
     pub revoked: Vec<KeyId>,
+    /// Sorted by node. Any other node has the minimum 0. No rotation of the root lowers one.
+    #[serde(default)]
+    pub min_key_serials: Vec<MinKeySerial>,
+    /// The newest saved version at the latest revocation that has named one.
+    #[serde(default)]
+    pub saved_version: Option<NamedVersion>,
+}
+
+impl Serialize for KeyStatement {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        if serializer.is_human_readable() {
+            return Self::serialize(self, serializer);
+        }
+        let fields = (self.first_root, &self.rotations, &self.previously_revoked, &self.revoked);
+        PartyFormat::new(self.party, fields, (&self.min_key_serials[..], self.saved_version)).serialize(serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for KeyStatement {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        if deserializer.is_human_readable() {
+            return Self::deserialize(deserializer);
+        }
+        let (party, (first_root, rotations, previously_revoked, revoked), (min_key_serials, saved_version)) =
+            PartyFormat::deserialize(deserializer)?.into_parts()?;
+        Ok(Self { party, first_root, rotations, previously_revoked, revoked, min_key_serials, saved_version })
+    }
 }
 
 impl Signable for KeyStatement {
@@ -47,16 +99,26 @@ pub fn get_key_id(verifying_key: &PublicKey) -> KeyId {
 }
 
 impl KeyStatement {
-    /// The most rotations in a statement. With both limits, one operator's lanes carry all statements in 20 ticks.
+    /// The most rotations in a statement. With all limits, one operator's lanes carry all statements in 20 ticks.
     pub const MAX_ROTATION_COUNT: usize = 8;
-    /// The most revoked keys in a statement.
-    pub const MAX_REVOKED_COUNT: usize = 128;
+    /// The most bytes of key IDs, minimum serials and the named version. A key ID takes 8, and a node usually 3.
+    pub const MAX_REVOCATION_SIZE: usize = 1024;
+    /// The largest sum of the minimum serials and the serial of the named version. It keeps the statement's in 16 bits.
+    pub const MAX_SERIAL_SUM: usize = 40_000;
     /// An upper bound of the encoded size with its signature.
     pub const MAX_SIZE: usize = 1902;
 
     /// Returns the state of a party that has neither revoked a key nor rotated `root`.
     pub fn new(party: Party, root: PublicKey) -> Self {
-        Self { party, first_root: root, rotations: Vec::new(), previously_revoked: None, revoked: Vec::new() }
+        Self {
+            party,
+            first_root: root,
+            rotations: Vec::new(),
+            previously_revoked: None,
+            revoked: Vec::new(),
+            min_key_serials: Vec::new(),
+            saved_version: None,
+        }
     }
 
     /// Returns all root keys, newest first.
@@ -76,18 +138,49 @@ impl KeyStatement {
 
     /// Returns a positive number that every change raises. It is derived, so that no signer can exhaust it.
     pub fn get_serial(&self) -> u16 {
-        (1000 * self.get_stage() + self.revoked.len()) as u16
+        (1000 * self.get_stage() + self.revoked.len() + self.sum_serials()) as u16
     }
 
-    /// Returns whether the node key `verifying_key` is revoked.
-    pub fn is_revoked(&self, verifying_key: &PublicKey) -> bool {
-        self.iter_revoked().any(|id| verifying_key.0.starts_with(&id.0))
+    /// Returns whether `delegation` is below the minimum serial of its node, or its key is revoked.
+    pub fn is_revoked(&self, delegation: &Delegation) -> bool {
+        delegation.key_serial < self.get_min_key_serial(delegation.node) || self.has_key_id(&delegation.verifying_key)
+    }
+
+    /// Returns whether [`revoke_key`](Self::revoke_key) has named `verifying_key`.
+    pub fn has_key_id(&self, verifying_key: &PublicKey) -> bool {
+        self.iter_revoked().any(|id| *id == get_key_id(verifying_key))
+    }
+
+    /// Returns the lowest valid key serial of `node`, which belongs to the party. A root signs only that and the next.
+    pub fn get_min_key_serial(&self, node: NodeId) -> u16 {
+        self.find_entry(node.role, node.index).map_or(0, |index| self.min_key_serials[index].serial)
+    }
+
+    /// Invalidates the delegations of `node` that are below `serial`.
+    pub fn raise_min_key_serial(&mut self, NodeId { role, index, .. }: NodeId, serial: u16) {
+        match self.find_entry(role, index) {
+            Ok(index) => self.min_key_serials[index].serial = serial.max(self.min_key_serials[index].serial),
+            Err(_) if serial == 0 => {}
+            Err(position) => self.min_key_serials.insert(position, MinKeySerial { role, index, serial }),
+        }
+    }
+
+    /// Invalidates every key that `node` has had or requested.
+    pub fn revoke_node(&mut self, node: NodeId) {
+        self.raise_min_key_serial(node, self.get_min_key_serial(node).saturating_add(2));
     }
 
     /// Invalidates every delegation of `verifying_key`, and so also the link key in it.
     pub fn revoke_key(&mut self, verifying_key: &PublicKey) {
-        if !self.is_revoked(verifying_key) {
+        if !self.has_key_id(verifying_key) {
             self.revoked.push(get_key_id(verifying_key));
+        }
+    }
+
+    /// Declares the saved version `id` and its ancestors genuine, in place of the version that was named before.
+    pub fn name_saved_version(&mut self, id: VersionId) {
+        if self.saved_version.is_none_or(|named| named.id != id) {
+            self.saved_version = Some(NamedVersion { serial: self.get_version_serial().saturating_add(1), id });
         }
     }
 
@@ -102,14 +195,19 @@ impl KeyStatement {
         self.previously_revoked = None;
     }
 
-    /// Returns whether the three changes above can lead from `earlier` to this statement, in any order of revocations.
+    /// Returns whether the changes above can lead from `earlier` to this statement, in any order of revocations.
     pub fn extends(&self, earlier: &Self) -> bool {
         let is_subset = |ids: &[KeyId], others: &[KeyId]| ids.iter().all(|id| others.contains(id));
         let keeps_revocations = is_subset(&earlier.revoked, &self.revoked)
             // Repeated IDs must not let a statement change without a higher serial.
             && (self.revoked.len() > earlier.revoked.len() || is_subset(&self.revoked, &earlier.revoked))
             && (self.previously_revoked.is_none() || self.previously_revoked == earlier.previously_revoked);
-        (self.party, self.first_root) == (earlier.party, earlier.first_root)
+        let keeps_serials =
+            earlier.iter_min_key_serials().all(|(node, serial)| self.get_min_key_serial(node) >= serial)
+                && (self.saved_version == earlier.saved_version
+                    || self.get_version_serial() > earlier.get_version_serial());
+        keeps_serials
+            && (self.party, self.first_root) == (earlier.party, earlier.first_root)
             && self.rotations.starts_with(&earlier.rotations)
             && (self.rotations.len() > earlier.rotations.len() || keeps_revocations)
     }
@@ -127,7 +225,40 @@ impl KeyStatement {
                 merged.revoked.push(*id);
             }
         }
+        earlier.iter_min_key_serials().for_each(|(node, serial)| merged.raise_min_key_serial(node, serial));
+        merged.saved_version = self.saved_version.max(other.saved_version);
+        if let Some(named) = &mut merged.saved_version
+            && self.saved_version != other.saved_version
+            && self.get_version_serial() == other.get_version_serial()
+        {
+            named.serial += 1;
+        }
         merged.extends(earlier).then_some(merged).ok_or(TrustError::ConflictingKeyStatement { party: self.party })
+    }
+
+    fn find_entry(&self, role: Role, index: u32) -> Result<usize, usize> {
+        self.min_key_serials.binary_search_by_key(&(role, index), |entry| (entry.role, entry.index))
+    }
+
+    fn iter_min_key_serials(&self) -> impl Iterator<Item = (NodeId, u16)> {
+        let party = self.party;
+        self.min_key_serials
+            .iter()
+            .map(move |&MinKeySerial { role, index, serial }| (NodeId { party, role, index }, serial))
+    }
+
+    fn get_version_serial(&self) -> u16 {
+        self.saved_version.map_or(0, |named| named.serial)
+    }
+
+    fn sum_serials(&self) -> usize {
+        self.iter_min_key_serials().map(|(_, serial)| serial).chain([self.get_version_serial()]).map(usize::from).sum()
+    }
+
+    fn compute_revocation_size(&self) -> usize {
+        // Format 1 has only the byte of the party.
+        let extension = PartyFormat::new(self.party, (), (&self.min_key_serials[..], self.saved_version));
+        size_of::<KeyId>() * self.iter_revoked().count() + encode(&extension).len() - 1
     }
 
     /// Returns a number that each rotation and each retirement raises.
@@ -147,13 +278,17 @@ impl Signed<KeyStatement> {
         let statement = self.get_unverified();
         for (subject, count, limit) in [
             ("root rotations", statement.rotations.len(), KeyStatement::MAX_ROTATION_COUNT),
-            ("revoked keys", statement.iter_revoked().count(), KeyStatement::MAX_REVOKED_COUNT),
+            ("bytes of revocations", statement.compute_revocation_size(), KeyStatement::MAX_REVOCATION_SIZE),
+            ("serials in total", statement.sum_serials(), KeyStatement::MAX_SERIAL_SUM),
         ] {
             if count > limit {
                 return Err(TrustError::OversizedKeyStatement { subject, count, limit });
             }
         }
-        if statement.iter_roots().all(|root| root != *pinned_root) {
+        // Otherwise a statement could change without a higher serial.
+        let is_canonical = statement.iter_min_key_serials().is_sorted_by(|first, second| first.0 < second.0)
+            && statement.iter_min_key_serials().all(|(_, serial)| serial > 0);
+        if !is_canonical || statement.iter_roots().all(|root| root != *pinned_root) {
             return Err(TrustError::ConflictingKeyStatement { party: statement.party });
         }
         let mut root = statement.first_root;

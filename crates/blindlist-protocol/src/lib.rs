@@ -20,6 +20,7 @@ mod link_profile;
 mod manifest;
 pub mod messages;
 mod node_id;
+mod party_format;
 mod profile;
 mod signed;
 mod slot_format;
@@ -41,7 +42,7 @@ pub use filter_files::{
     RangeEntry, SNAPSHOT_CHUNK_COUNT, ShortVersionId, SnapshotChunks, SnapshotEntry,
 };
 pub use generation::{DeploymentId, Generation};
-pub use key_statement::{KeyId, KeyStatement, RootRotation, get_key_id};
+pub use key_statement::{KeyId, KeyStatement, MinKeySerial, NamedVersion, RootRotation, get_key_id};
 pub use keys::{PublicKey, SecretKey};
 pub use link_profile::{CLIENT_DATAGRAM_SIZE, LinkProfile};
 pub use manifest::{FilterDigests, Manifest, ManifestExtension, TableLayout};

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use crate::signed::SignatureCache;
 use crate::{
     ConfigError, Delegation, DeploymentId, Digest, Directory, Generation, KeyStatement, LinkProfile, Manifest,
-    Operator, Party, PublicKey, Role, Signable, Signed, TableLayout, TrustError, decode, encode,
+    Operator, Party, PublicKey, Role, Signable, Signed, TableLayout, TrustError, VersionId, decode, encode,
 };
 
 /// More than the delegations that a node checks repeatedly.
@@ -190,6 +190,11 @@ impl Trust {
         self.find_statement(party).map_or(0, |statement| statement.signed.value.get_serial())
     }
 
+    /// Returns the saved version that the statement of `party` names.
+    pub fn get_named_version(&self, party: Party) -> Option<VersionId> {
+        Some(self.find_statement(party)?.signed.value.saved_version?.id)
+    }
+
     /// Returns the digest of the statement of `party`, or zeros.
     pub fn get_key_digest(&self, party: Party) -> Digest {
         self.find_statement(party).map(|statement| statement.digest).unwrap_or_default()
@@ -205,7 +210,7 @@ impl Trust {
             }
             let statement = &verified.signed.value;
             *cache.entry(signed.signature.0).or_insert_with(|| {
-                statement.is_revoked(&signed.value.verifying_key)
+                statement.is_revoked(&signed.value)
                     || statement.iter_valid_roots().all(|root| self.verify_signature(signed, &root).is_err())
             })
         })
@@ -291,7 +296,7 @@ impl Trust {
         let Delegation { node, verifying_key, .. } = signed.value;
         let delegation = self.verify_root_signature(node.party, signed)?;
         let statement = self.find_statement(node.party).filter(|_| !self.is_historical);
-        if statement.is_some_and(|statement| statement.signed.value.is_revoked(&verifying_key)) {
+        if statement.is_some_and(|statement| statement.signed.value.is_revoked(delegation)) {
             return Err(TrustError::RevokedKey { node, verifying_key });
         }
         if (node.party == Party::Publisher) != (node.role == Role::Publisher) {

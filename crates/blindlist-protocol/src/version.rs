@@ -115,6 +115,14 @@ impl CertifiedManifest {
     /// An upper bound of the encoded size.
     pub const MAX_SIZE: usize = 2048;
 
+    /// Returns whether revoked keys could have forged this certificate without `operator`: the publisher's key and those
+    /// of its receipts are revoked, and its statement does not name the version.
+    pub fn is_forgeable_without(&self, operator: Operator, trust: &Trust) -> bool {
+        trust.is_revoked(self.manifest.delegation())
+            && self.certificate[operator.index()].iter().all(|receipt| trust.is_revoked(receipt.delegation()))
+            && trust.get_named_version(operator.into()) != Some(self.manifest.get_unverified().compute_id())
+    }
+
     /// Checks the manifest and all receipts, with delegations that are valid at `unix_seconds`.
     pub fn verify(&self, trust: &Trust, unix_seconds: u64) -> Result<SavedVersion, TrustError> {
         let manifest = self.manifest.verify_manifest(trust, unix_seconds)?;

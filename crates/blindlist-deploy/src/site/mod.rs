@@ -7,13 +7,13 @@ mod addresses;
 mod configure;
 mod creation;
 mod inventory;
-mod key_ledger;
 mod key_statements;
 mod node_keys;
 mod receiver;
 mod remote;
 mod root;
 mod seeding;
+mod signer_state;
 
 use std::collections::BTreeMap;
 use std::net::IpAddr;

@@ -25,13 +25,19 @@ pub enum KeyMode {
 
 /// The contents of `requests/NAME.toml`.
 #[derive(Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
 pub(super) struct KeyRequest {
     pub verifying_key: PublicKey,
-    pub link_key: PublicKey,
-    /// That of the party's statement when pending keys were created, if the party had one.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    pub statement_serial: Option<u16>,
+    link_key: PublicKey,
+    /// The serial that the keys were created for.
+    #[serde(default)]
+    key_serial: u16,
+}
+
+impl KeyRequest {
+    pub fn create_delegation(&self, node: NodeId, not_after: u64) -> Delegation {
+        let Self { verifying_key, link_key, key_serial } = *self;
+        Delegation { node, verifying_key, link_key, not_after, key_serial }
+    }
 }
 
 /// The contents of `pending-secret.toml`, and the same fields of `secret.toml`.
@@ -39,11 +45,10 @@ pub(super) struct KeyRequest {
 struct NodeKeys {
     signing_key: SecretKey,
     link_key: SecretKey,
-    /// That of the party's statement when the keys were created. A later revocation may have missed their request.
-    statement_serial: Option<u16>,
-    /// Earlier pending keys. They are no longer requested, but the offline machine may be signing them.
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    superseded_keys: Vec<NodeKeys>,
+    /// Installed keys have the serial of their `delegation` instead.
+    #[serde(default)]
+    key_serial: u16,
+    delegation: Option<Signed<Delegation>>,
 }
 
 impl NodeKeys {
@@ -51,20 +56,12 @@ impl NodeKeys {
         KeyRequest {
             verifying_key: self.signing_key.derive_verifying_key(),
             link_key: self.link_key.derive_link_key(),
-            statement_serial: self.statement_serial,
+            key_serial: self.delegation.as_ref().map_or(self.key_serial, |signed| signed.get_unverified().key_serial),
         }
     }
 
     fn matches_delegation(&self, delegation: &Delegation) -> bool {
-        let request = self.create_request();
-        (request.verifying_key, request.link_key) == (delegation.verifying_key, delegation.link_key)
-    }
-
-    /// Returns the superseded keys, and then the newest.
-    fn into_list(mut self) -> Vec<Self> {
-        let mut list = std::mem::take(&mut self.superseded_keys);
-        list.push(self);
-        list
+        self.create_request().create_delegation(delegation.node, delegation.not_after) == *delegation
     }
 }
 
@@ -84,7 +81,7 @@ impl Site {
     }
 
     /// Writes the node's key request, and returns its Ed25519 key. Keys that await their delegation are kept,
-    /// unless `mode` rotates and they are revoked, or older than the party's statement, which may revoke their host.
+    /// unless `mode` rotates and they are revoked.
     pub fn request_delegation(&self, node: NodeId, mode: KeyMode) -> Result<PublicKey, ApiError> {
         if node == NodeId::new_publisher(0) {
             self.mark_new_generation()?;
@@ -92,24 +89,31 @@ impl Site {
         let [pending, installed] = self.get_key_files(node);
         let has_statement = self.get_root_file(node.party).exists() && self.get_key_statement_file(node.party).exists();
         let statement = has_statement.then(|| self.read_key_statement(node.party)).transpose()?;
-        let statement_serial = statement.as_ref().map(KeyStatement::get_serial);
-        let pending_keys = pending.exists().then(|| read_secret_toml::<NodeKeys>(&pending)).transpose()?;
-        let needs_keys = match &pending_keys {
+        let needs_keys = match pending.exists().then(|| read_secret_toml::<NodeKeys>(&pending)).transpose()? {
             Some(keys) => {
-                let is_revoked =
-                    statement.is_some_and(|present| present.is_revoked(&keys.create_request().verifying_key));
-                mode == KeyMode::Rotate && (is_revoked || keys.statement_serial < statement_serial)
+                let delegation = keys.create_request().create_delegation(node, 0);
+                mode == KeyMode::Rotate && statement.as_ref().is_some_and(|present| present.is_revoked(&delegation))
             }
             None => mode == KeyMode::Rotate || !installed.exists(),
         };
         if needs_keys {
             let [signing_key, link_key] = [(); 2].map(|()| SecretKey::generate(&mut OsRandom));
-            let superseded_keys = pending_keys.map_or_else(Vec::new, NodeKeys::into_list);
-            replace_secret_toml(&pending, &NodeKeys { signing_key, link_key, statement_serial, superseded_keys })?;
+            let key_serial = self.select_key_serial(node, statement.as_ref())?;
+            replace_secret_toml(&pending, &NodeKeys { signing_key, link_key, key_serial, delegation: None })?;
         }
         let request =
             read_secret_toml::<NodeKeys>(if pending.exists() { &pending } else { &installed })?.create_request();
         replace_toml(&self.get_request_file(node), &request).map(|()| request.verifying_key)
+    }
+
+    /// Returns the serial for new keys of `node`: its minimum in `statement`, and for a publisher at least the successor of its
+    /// delegation's. A publisher's key alone can change the list, so the signature of a new one must revoke it.
+    fn select_key_serial(&self, node: NodeId, statement: Option<&KeyStatement>) -> Result<u16, ApiError> {
+        let min_serial = statement.map_or(0, |statement| statement.get_min_key_serial(node));
+        if node.role != Role::Publisher || !self.get_delegation_file(node).exists() {
+            return Ok(min_serial);
+        }
+        Ok(min_serial.max(self.read_delegation(node)?.key_serial.saturating_add(1)))
     }
 
     /// Joins the node's delegation with the pending or installed keys that it names, in the node's secret file.
@@ -121,14 +125,13 @@ impl Site {
         let [pending, installed] = self.get_key_files(node);
         for source in [&pending, &installed].into_iter().filter(|source| source.exists()) {
             let keys: NodeKeys = read_secret_toml(source)?;
-            let is_newest = keys.matches_delegation(&delegation);
-            let keys = keys.into_list().into_iter().find(|keys| keys.matches_delegation(&delegation));
-            let Some(NodeKeys { signing_key, link_key, .. }) = keys.filter(|_| delegation.node == node) else {
+            if delegation.node != node || !keys.matches_delegation(&delegation) {
                 continue;
-            };
+            }
+            let NodeKeys { signing_key, link_key, .. } = keys;
             let ticket_key = self.read_ticket_key(node)?;
             replace_secret_toml(&installed, &NodeSecret { signing_key, link_key, ticket_key, delegation: signed })?;
-            if *source == pending && is_newest {
+            if *source == pending {
                 std::fs::remove_file(&pending).map_err(wrap_file_error("remove", &pending))?;
             }
             return Ok(delegation);
@@ -136,19 +139,18 @@ impl Site {
         Err(create_invalid_file_error(&path, format!("it delegates to keys that {node} does not have on this host")))
     }
 
-    /// Returns whether `signed` is valid at `unix_seconds`, and names keys of the host that precede the pending ones.
+    /// Returns whether `signed` is valid at `unix_seconds`, and names the installed keys while others are pending.
     pub(super) fn delegates_earlier_keys(
         &self,
         node: NodeId,
         signed: &Signed<Delegation>,
         unix_seconds: u64,
     ) -> Result<bool, ApiError> {
-        let read_keys = |path: &PathBuf| path.exists().then(|| read_secret_toml::<NodeKeys>(path)).transpose();
         let [pending, installed] = &self.get_key_files(node);
-        let Some(NodeKeys { mut superseded_keys, .. }) = read_keys(pending)? else { return Ok(false) };
         // A rotation also replaces a damaged secret file.
-        superseded_keys.extend(read_keys(installed).unwrap_or_default());
-        Ok(superseded_keys.iter().any(|keys| keys.matches_delegation(signed.get_unverified()))
+        Ok(pending.exists()
+            && read_secret_toml::<NodeKeys>(installed)
+                .is_ok_and(|keys| keys.matches_delegation(signed.get_unverified()))
             && self.read_trust()?.1.verify_delegation(signed, unix_seconds).is_ok())
     }
 

@@ -119,7 +119,7 @@ impl Site {
         match stored.chain([&self.read_key_statement(received.party)?]).find(|present| !received.extends(present)) {
             Some(present) => Err(ApiError::InvalidRequest(format!(
                 "the pushed key statement lacks changes of the host's, which has serial {}; run `init sign`, which \
-                 adds those that the root key's ledger has",
+                 adds those that the root key has signed; see \"Restore a site\" in docs/keys.md",
                 present.get_serial()
             ))),
             None => Ok(()),
@@ -140,7 +140,7 @@ impl Site {
         let delegation = is_delegated.then(|| self.install_delegation(node, unix_seconds)).transpose()?;
         let mut not_after = delegation.map(|delegation| delegation.not_after);
         if is_delegated && mode == KeyMode::Rotate {
-            // The key that is now installed may be older than a revocation, so the result is a new request.
+            // The keys that a rotation replaces are the installed ones, so the result is a new request.
             self.request_delegation(node, mode)?;
             not_after = None;
         }

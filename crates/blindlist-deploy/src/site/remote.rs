@@ -20,7 +20,7 @@ use serde::{Deserialize, Serialize};
 
 use super::node_keys::KeyRequest;
 use super::{KeyMode, SeedOutcome, Site, SitePlan, get_site_name};
-use crate::config::{read_text, read_toml, replace_toml};
+use crate::config::{read_text, replace_toml};
 use crate::map_in_parallel;
 use crate::reports::StatusReport;
 
@@ -104,13 +104,11 @@ impl Site {
     /// It may not have received the statement yet, and then reports itself as ready.
     pub fn fetch_reports(&self, plan: &SitePlan) -> BTreeMap<NodeId, StatusReport> {
         let (mut reports, trust) = (plan.fetch_reports(), self.read_trust().ok());
-        for (&node, report) in &mut reports {
-            // The node may still use an earlier delegation than the site's. An earlier release does not report which.
-            let reported = report.details.process.as_server().and_then(|server| server.delegation.clone());
-            let delegation = reported.or_else(|| read_toml(&self.get_delegation_file(node)).ok());
-            if let (Some((_, trust)), Some(delegation)) = (&trust, delegation)
+        for report in reports.values_mut() {
+            // The node may still use an earlier delegation than the site's.
+            if let (Some((_, trust)), Some(server)) = (&trust, report.details.process.as_server())
                 && report.health.cause != Some(NotReadyCause::ReloadRequired)
-                && trust.is_revoked(&delegation)
+                && trust.is_revoked(&server.delegation)
             {
                 (report.health.is_ready, report.health.cause) = (false, Some(NotReadyCause::KeyRevoked));
             }

@@ -5,14 +5,14 @@ use std::path::{Component, Path, PathBuf};
 
 use blindlist_api::ApiError;
 use blindlist_protocol::{
-    Delegation, DeploymentSpec, Directory, NodeId, Party, PublicKey, Role, Roots, SecretKey, Signable, Signed, Trust,
+    Delegation, DeploymentSpec, Directory, NodeId, Party, PublicKey, Roots, SecretKey, Signable, Signed, Trust,
     TrustAnchors,
 };
 use blindlist_runtime::OsRandom;
 use serde::{Deserialize, Serialize};
 
-use super::key_ledger::KeyLedger;
 use super::node_keys::KeyRequest;
+use super::signer_state::SignerState;
 use super::{Site, SitePlan, check_absent};
 use crate::config::{
     create_invalid_file_error, read_secret_toml, read_toml, replace_toml, write_secret_toml, write_toml,
@@ -40,9 +40,9 @@ impl RootKey {
         Ok(Self { path: resolve_links(path), ..read_secret_toml(path)? })
     }
 
-    /// Returns the secret if it is the newest root of `party`, and gives `site` the statement of the key's ledger.
+    /// Returns the secret if it is the newest root of `party`, and gives `site` the statement beside the key.
     pub(super) fn get_secret(&self, site: &Site, party: Party) -> Result<&SecretKey, ApiError> {
-        KeyLedger::open(site, self, party)?.save_files(&self.root_key).map(|()| &self.root_key)
+        SignerState::open(site, self, party)?.save_files(&self.root_key).map(|()| &self.root_key)
     }
 }
 
@@ -106,7 +106,7 @@ impl Site {
         write_toml(&self.get_public_file("trust"), &anchors)
     }
 
-    /// Signs a directory of the cells that are not drained, with the serial after those of the present file and the ledger.
+    /// Signs a directory of the cells that are not drained, with the serial after those of the present file and the signer's state.
     pub fn sign_directory(&self, key: &RootKey, plan: &SitePlan, not_after: u64) -> Result<Directory, ApiError> {
         let report_invalid = |message: &str| ApiError::InvalidRequest(message.into());
         let (operator, mut topology) = plan
@@ -122,35 +122,26 @@ impl Site {
         }
         let path = self.get_directory_file(plan.file.party);
         let previous = path.exists().then(|| read_toml::<Signed<Directory>>(&path)).transpose()?;
-        let mut ledger = KeyLedger::open(self, key, plan.file.party)?;
-        let serial =
-            ledger.allocate_directory_serial(plan, previous.map_or(0, |signed| signed.get_unverified().serial));
+        let mut state = SignerState::open(self, key, plan.file.party)?;
+        let serial = state.allocate_directory_serial(plan, previous.map_or(0, |signed| signed.get_unverified().serial));
         let serial = serial.ok_or_else(|| create_invalid_file_error(&path, "no serial is higher"))?;
         let directory = topology.create_directory(plan.spec.generation.compute_digest(), serial, not_after);
         let endpoints = collect_endpoints(operator, &topology, |node| Some(plan.get_host(node)))?;
-        ledger.save_files(&key.root_key)?;
+        state.save_files(&key.root_key)?;
         replace_toml(&path, &directory.clone().sign_with_endpoints(endpoints, &key.root_key))?;
         Ok(directory)
     }
 
-    /// Returns the nodes that await a new key: their request is revoked or precedes a revocation, and the site
-    /// is not a backup that lacks a later key.
+    /// Returns the nodes whose requested key is revoked or replaced.
     pub fn list_revoked_nodes(&self, key: &RootKey, plan: &SitePlan) -> Result<Vec<NodeId>, ApiError> {
-        let ledger = KeyLedger::open(self, key, plan.file.party)?;
-        let is_revoked = |&node: &NodeId| {
-            let Ok(request) = read_toml::<KeyRequest>(&self.get_request_file(node)) else { return false };
-            let entries = ledger
-                .iter_keys()
-                .filter(|entry| (entry.generation, entry.node) == (plan.spec.generation.number, node));
-            (ledger.is_revoked(&request.verifying_key) || ledger.precedes_revocation(plan, node, &request))
-                && entries.last().is_none_or(|entry| ledger.is_revoked(&entry.verifying_key))
-        };
+        let state = SignerState::open(self, key, plan.file.party)?;
+        let is_revoked = |&node: &NodeId| self.read_request(node, 0).is_ok_and(|request| state.is_revoked(&request));
         Ok(plan.iter_nodes().map(|(node, _)| node).filter(is_revoked).collect())
     }
 
-    /// Signs the key request of each of `nodes`. Signs none if one is missing, invalid, revoked or older than a revocation of its node or host.
+    /// Signs the key request of each of `nodes`. Signs none if one is missing, invalid or revoked.
     ///
-    /// It revokes each publisher key that a new one replaces, since that key alone could change the list.
+    /// A request has the minimum serial of its node, or the next, which then becomes the minimum and revokes the earlier keys.
     pub fn sign_delegations(
         &self,
         key: &RootKey,
@@ -159,45 +150,43 @@ impl Site {
         not_after: u64,
     ) -> Result<Vec<Delegation>, ApiError> {
         // A restored site regains its statement even if a request is outdated, since only a push can replace that.
-        KeyLedger::open(self, key, plan.file.party)?.save_files(&key.root_key)?;
-        let recorded_ledger = KeyLedger::open(self, key, plan.file.party)?;
-        let mut ledger = KeyLedger::open_with_delegations(self, key, plan)?;
-        let read_request = |&node: &NodeId| {
-            let path = self.get_request_file(node);
-            let request @ KeyRequest { verifying_key, link_key, .. } = read_toml(&path)?;
-            if recorded_ledger.precedes_revocation(plan, node, &request) {
-                let message = "its key is older than a revocation of its node or host; create another with \
-                               `init push --rotate`, on a host that runs this release";
-                return Err(create_invalid_file_error(&path, message));
+        key.get_secret(self, plan.file.party)?;
+        let mut state = SignerState::open(self, key, plan.file.party)?;
+        let delegations =
+            nodes.iter().map(|&node| self.read_request(node, not_after)).collect::<Result<Vec<_>, _>>()?;
+        for delegation @ &Delegation { node, key_serial, .. } in &delegations {
+            let create_error = |message: &str| create_invalid_file_error(&self.get_request_file(node), message);
+            if state.is_revoked(delegation) {
+                return Err(create_error(
+                    "its key is revoked or replaced; fetch its host's key with `init push`, or create another with --rotate",
+                ));
             }
-            Ok(Delegation { node, verifying_key, link_key, not_after })
-        };
-        let delegations = nodes.iter().map(read_request).collect::<Result<Vec<_>, ApiError>>()?;
-        for delegation @ &Delegation { node, verifying_key, .. } in &delegations {
-            let is_revoked = ledger.is_revoked(&verifying_key);
-            if is_revoked || ledger.is_replaced(plan.spec.generation.number, delegation) {
-                let state = if is_revoked { "is revoked" } else { "has been replaced" };
-                let message =
-                    format!("its key {state}; fetch its host's key with `init push`, or create another with --rotate");
-                return Err(create_invalid_file_error(&self.get_request_file(node), message));
+            let min_serial = state.statement.get_min_key_serial(node);
+            if key_serial - min_serial > 1 {
+                return Err(create_error(&format!(
+                    "key_serial is {key_serial}; expected {min_serial} or the next, so the site's key statement may be \
+                     outdated; copy public/{}-keys.toml from a host",
+                    node.party
+                )));
             }
-            ledger.add_delegation(plan, delegation);
-            // An expired key counts too, since a restored host would request its renewal.
-            let replaced = ledger.iter_valid_keys(0).filter(|entry| {
-                (entry.generation, entry.node) == (plan.spec.generation.number, node)
-                    && node.role == Role::Publisher
-                    && entry.verifying_key != verifying_key
-            });
-            for replaced_key in Vec::from_iter(replaced.map(|entry| entry.verifying_key)) {
-                ledger.statement.revoke_key(&replaced_key);
+            state.statement.raise_min_key_serial(node, key_serial);
+            if let Ok(previous) = self.read_delegation(node)
+                && previous.verifying_key != delegation.verifying_key
+            {
+                state.mark_replaced(&previous);
             }
         }
-        // First, so that no delegation exists that the ledger lacks.
-        ledger.save_files(&key.root_key)?;
+        // First, so that no delegation exists that a later revocation would miss.
+        state.save_files(&key.root_key)?;
         for delegation in &delegations {
             replace_toml(&self.get_delegation_file(delegation.node), &Signed::sign(delegation.clone(), &key.root_key))?;
         }
         Ok(delegations)
+    }
+
+    /// Returns the delegation that `node` has requested, with the expiry `not_after`.
+    fn read_request(&self, node: NodeId, not_after: u64) -> Result<Delegation, ApiError> {
+        Ok(read_toml::<KeyRequest>(&self.get_request_file(node))?.create_delegation(node, not_after))
     }
 
     fn read_roots(&self) -> Result<Roots, ApiError> {

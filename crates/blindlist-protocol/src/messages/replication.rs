@@ -188,7 +188,9 @@ mod tests {
     fn largest_report_and_name_fit_their_bounds() {
         let mut random = SeededRandom::new(1);
         let root = SecretKey::generate(&mut random);
-        let secret = NodeSecret::generate(NodeId::new_publisher(u32::MAX as usize), &root, u64::MAX, None, &mut random);
+        // `init` signs no later expiry.
+        let secret = NodeSecret::generate(NodeId::new_publisher(u32::MAX as usize), &root, 1 << 40, None, &mut random)
+            .with_key_serial(u16::MAX, &root);
         let version = VersionId { number: u64::MAX, digest: Digest::default() };
         let ballot = Ballot { deployment: Digest::default(), epoch: u64::MAX, version: Some(version) };
         let report = ReplicaReport {

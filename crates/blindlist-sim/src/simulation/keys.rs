@@ -41,12 +41,15 @@ impl Simulation {
         }
     }
 
-    /// Gives `node` new keys with the same expiry, and returns its previous secret.
+    /// Gives `node` new keys with the same expiry and the next serial, and returns its previous secret.
     pub fn rotate_node_key(&mut self, node: NodeId) -> NodeSecret {
         let deployment = &mut *self.cluster.environment.deployment.borrow_mut();
         let (previous, root) = (deployment.secrets[&node].clone(), &deployment.root_secrets[node.party as usize]);
         let (not_after, ticket_key) = (previous.delegation.get_unverified().not_after, previous.ticket_key.clone());
-        deployment.secrets.insert(node, NodeSecret::generate(node, root, not_after, ticket_key, &mut *self.random));
+        let secret = NodeSecret::generate(node, root, not_after, ticket_key, &mut *self.random);
+        deployment
+            .secrets
+            .insert(node, secret.with_key_serial(previous.delegation.get_unverified().key_serial + 1, root));
         previous
     }
 

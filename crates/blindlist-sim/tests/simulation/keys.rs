@@ -27,8 +27,8 @@ fn renew_party(simulation: &mut Simulation, party: Party) {
 }
 
 fn revoke_key(simulation: &mut Simulation, secret: &NodeSecret) -> u16 {
-    let key = secret.delegation.get_unverified().verifying_key;
-    simulation.change_key_statement(secret.get_node().party, |statement| statement.revoke_key(&key))
+    let (node, serial) = (secret.get_node(), secret.delegation.get_unverified().key_serial);
+    simulation.change_key_statement(node.party, |statement| statement.raise_min_key_serial(node, serial + 1))
 }
 
 fn find_host(simulation: &Simulation, node: NodeId) -> HostId {
@@ -243,7 +243,7 @@ fn largest_statements_reach_fleet_clients_within_the_freshness_bound_despite_one
                     .change_key_statement(party, |statement| statement.rotate_root(&root, root.derive_verifying_key()));
             }
             let serial = simulation.change_key_statement(party, |statement| {
-                (0..KeyStatement::MAX_REVOKED_COUNT as u8)
+                (0..(KeyStatement::MAX_REVOCATION_SIZE / 8) as u8)
                     .for_each(|byte| statement.revoke_key(&ByteArray([byte; 32])));
             });
             simulation.reload_servers(party, |node| node.party == party);

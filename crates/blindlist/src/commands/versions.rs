@@ -26,6 +26,11 @@ pub enum Command {
         #[arg(long)]
         json: bool,
     },
+    /// Print the newest saved version as NUMBER:DIGEST, for `init revoke --saved-version`
+    Newest {
+        #[command(flatten)]
+        stores: StoreArguments,
+    },
     /// Print each record that differs between two saved versions, with the feeds that have it
     Diff {
         #[command(flatten)]
@@ -74,6 +79,10 @@ type CompactRecord = ([u8; 32], ThreatType, Box<str>);
 pub fn run(command: Command) -> Result<()> {
     match command {
         Command::List { stores, json } => print_versions(&stores.open_stores()?, json),
+        Command::Newest { stores } => {
+            let id = stores.open_stores()?.list_versions().last().context("no version is saved")?.id();
+            print_line(format_args!("{}:{}", id.number, id.digest))
+        }
         Command::Diff { stores, old, new, urls } => print_differences(&stores.open_stores()?, old, new, &urls),
     }
 }

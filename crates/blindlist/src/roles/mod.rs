@@ -164,7 +164,7 @@ impl NodeProcess {
                     generation,
                     max_records,
                     delegation_not_after,
-                    delegation: Some(snapshot.3.clone()),
+                    delegation: snapshot.3.clone(),
                     key_statement_serials,
                     follows_crash,
                     role,

@@ -1,6 +1,14 @@
-//! `rolling-restart` on a loopback cluster of profile `fleet`.
+//! `rolling-restart` on a loopback cluster of profile `fleet`, and its verdicts on real reports.
+
+use std::collections::BTreeMap;
+
+use blindlist_api::ProcessName;
+use blindlist_deploy::RestartChecker;
+use blindlist_deploy::reports::StatusReport;
+use blindlist_deploy::site::Site;
 
 use crate::harness::{Fixture, create_command, run_command, wait_until};
+use crate::rehearsal::Rehearsal;
 
 /// Enough that every worker has keys in flight when it stops.
 const CLIENT_COUNT: u64 = 300;
@@ -68,4 +76,41 @@ fn restart_stops_at_a_host_that_is_unsafe_or_does_not_come_back() {
         let outcome = fixture.run(&format!("rolling-restart --timeout 1 {options}")).expect_exit_code(1);
         assert!(outcome.stdout.is_empty() && outcome.stderr.contains(expected), "{outcome:?}");
     }
+}
+
+#[test]
+fn incomplete_report_or_lagging_store_permits_no_restart_that_depends_on_it() {
+    let rehearsal = Rehearsal::start("");
+    let spec = Site::new(&rehearsal.get_path("a/g1")).read_plan().unwrap().spec;
+    let parse_node = |name: &str| name.parse::<ProcessName>().unwrap().get_node().unwrap();
+    let is_safe = |reports: &BTreeMap<String, StatusReport>, stopping: &str| {
+        let checker =
+            RestartChecker::new(spec.clone(), reports.iter().map(|(name, report)| (parse_node(name), Some(report))));
+        checker.check_restart_safety(&stopping.split(' ').map(parse_node).collect()).is_none()
+    };
+    let mut reports = BTreeMap::new();
+    let selections = ["a-frontend-0", "a-worker-0 a-worker-3", "a-store-0", "b-store-0", "publisher-0"];
+    wait_until("every selection may stop", || {
+        reports = ["publisher/g1", "a/g1", "b/g1"].into_iter().flat_map(|site| rehearsal.get_reports(site)).collect();
+        selections.iter().all(|stopping| is_safe(&reports, stopping))
+    });
+    let edit_details = |name: &str, edit: &dyn Fn(&mut serde_json::Value)| {
+        let (mut edited, mut report) = (reports.clone(), serde_json::json!(reports[name]));
+        edit(&mut report["details"]);
+        edited.insert(name.into(), serde_json::from_value(report).unwrap());
+        edited
+    };
+    for (name, field, stopping) in [
+        ("a-frontend-0", "oldest_used_version", selections[0]),
+        ("a-frontend-0", "confirmed_lease_count", selections[0]),
+        ("a-frontend-0", "unusable_workers", selections[1]),
+        ("a-worker-1", "held_versions", selections[1]),
+        ("a-store-1", "is_voter", selections[2]),
+        ("publisher-0", "replica", selections[4]),
+    ] {
+        let edited = edit_details(name, &|details| drop(details.as_object_mut().unwrap().remove(field)));
+        assert!(!is_safe(&edited, stopping) && is_safe(&edited, "b-store-0"), "{name} without {field}");
+    }
+    let edited = edit_details("a-store-1", &|details| details["replica"]["versions_behind"] = 1.into());
+    assert!(is_safe(&edited, "a-store-1") && !is_safe(&edited, "a-store-0"));
 }

@@ -89,8 +89,8 @@ pub fn sign_site(site: &Site, arguments: SignArguments) -> Result<()> {
     let path = site.sign_public_file(&key, &plan, arguments.validity.get_not_after(DEFAULT_DIRECTORY_DAYS)?)?;
     ensure!(
         revoked_nodes.is_empty(),
-        "{}: its key is revoked, or older than a revocation; once its host is trustworthy and runs this release, \
-         create another with `init push --rotate`\n\
+        "{}: its key is revoked or replaced; once its host is trustworthy, fetch the host's key with `init push`, \
+         or create another with --rotate\n\
          The other {} nodes and {} are signed.",
         Vec::from_iter(revoked_nodes.iter().map(ToString::to_string)).join(", "),
         delegations.len(),

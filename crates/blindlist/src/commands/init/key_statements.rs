@@ -2,10 +2,9 @@
 
 use std::path::PathBuf;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use blindlist_deploy::site::{Revocation, RootKey, Site};
-use blindlist_protocol::{Party, PublicKey};
-use blindlist_runtime::read_clock;
+use blindlist_protocol::{Digest, Party, PublicKey, VersionId};
 use serde::Deserialize;
 use serde::de::value::{Error, StrDeserializer};
 
@@ -20,6 +19,9 @@ pub struct RevokeArguments {
     /// Also revoke this node key, as `init sign` has printed it
     #[arg(long = "key", value_name = "HEX", value_parser = parse_public_key)]
     keys: Vec<PublicKey>,
+    /// The newest saved version, as `versions newest` prints it; nodes accept it even if all its keys are revoked
+    #[arg(long, value_name = "NUMBER:DIGEST", value_parser = parse_version_id)]
+    saved_version: Option<VersionId>,
     /// Retire the root key that `init rotate-root` has replaced
     #[arg(long)]
     previous_root: bool,
@@ -40,22 +42,24 @@ fn parse_public_key(text: &str) -> Result<PublicKey, Error> {
     PublicKey::deserialize(StrDeserializer::new(text))
 }
 
+fn parse_version_id(text: &str) -> Result<VersionId> {
+    let (number, digest) = text.split_once(':').context("expected NUMBER:DIGEST")?;
+    Ok(VersionId { number: number.parse()?, digest: Digest::deserialize(StrDeserializer::<Error>::new(digest))? })
+}
+
 pub fn revoke_keys(site: &Site, arguments: RevokeArguments) -> Result<()> {
-    let RevokeArguments { root, keys, previous_root, nodes: selection } = arguments;
+    let RevokeArguments { root, keys, saved_version, previous_root, nodes: selection } = arguments;
     let (plan, root) = (site.read_plan()?, RootKey::read(&root.root_key)?);
     let nodes = selection.resolve(&Vec::from_iter(plan.iter_nodes()))?.unwrap_or_default();
     ensure!(
-        previous_root || !keys.is_empty() || !nodes.is_empty(),
-        "expected a node, --host, --key or --previous-root"
+        previous_root || saved_version.is_some() || !keys.is_empty() || !nodes.is_empty(),
+        "expected a node, --host, --key, --saved-version or --previous-root"
     );
-    let revocation = Revocation {
-        keys: keys.into_iter().collect(),
-        nodes,
-        hosts: selection.host,
-        retires_previous_root: previous_root,
-    };
-    let keys = site.revoke_keys(&root, &plan, revocation, read_clock().unix_seconds)?;
-    keys.iter().try_for_each(|key| print_line(format_args!("revoked key {key}")))?;
+    let revocation =
+        Revocation { keys: keys.into_iter().collect(), nodes, saved_version, retires_previous_root: previous_root };
+    site.revoke_keys(&root, &plan, &revocation)?;
+    revocation.nodes.iter().try_for_each(|node| print_line(format_args!("revoked every key of {node}")))?;
+    revocation.keys.iter().try_for_each(|key| print_line(format_args!("revoked key {key}")))?;
     print_statement(site, plan.file.party)
 }
 

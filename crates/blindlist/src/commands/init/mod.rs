@@ -74,7 +74,7 @@ enum InitStep {
     Push(deployment::PushArguments),
     /// Offline: sign or renew every node's delegation, and the generation or the next directory
     Sign(deployment::SignArguments),
-    /// Offline: revoke every valid key of the selected nodes or hosts, or the previous root key
+    /// Offline: revoke every key of the selected nodes, or the previous root key
     Revoke(key_statements::RevokeArguments),
     /// Offline: create the next root key, and sign it with the present one
     RotateRoot(key_statements::RotateRootArguments),

@@ -1,0 +1,95 @@
+//! What a party's root has last signed, in a file beside the root key.
+//!
+//! A site may be an old backup, and so may the root key's directory. Each command with a root key therefore starts
+//! from the merge of the two.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::PathBuf;
+
+use blindlist_api::ApiError;
+use blindlist_protocol::{Delegation, KeyId, KeyStatement, Party, SecretKey, Signed, get_key_id};
+use serde::{Deserialize, Serialize};
+
+use super::{RootKey, Site, SitePlan, get_site_name};
+use crate::config::{create_invalid_file_error, read_toml, replace_toml};
+
+const FORMAT_VERSION: u8 = 2;
+
+/// Format 1 is the key ledger of releases before 0.3.0, whose further fields are ignored.
+#[derive(Default, Serialize, Deserialize)]
+struct StateFile {
+    #[serde(default)]
+    format_version: u8,
+    /// The keys that get no further delegation: replaced ones, and those that any statement has named.
+    revoked_keys: BTreeSet<KeyId>,
+    statement: Option<Signed<KeyStatement>>,
+    /// The serial of the newest signed directory, by site name.
+    #[serde(default)]
+    directory_serials: BTreeMap<String, u32>,
+}
+
+pub(super) struct SignerState<'a> {
+    site: &'a Site,
+    path: PathBuf,
+    file: StateFile,
+    pub statement: KeyStatement,
+}
+
+impl<'a> SignerState<'a> {
+    /// Merges the file beside `key` with the statement of `site`. Fails unless `key` is the newest root of `party`.
+    pub fn open(site: &'a Site, key: &RootKey, party: Party) -> Result<Self, ApiError> {
+        let mut statement = site.read_key_statement(party)?;
+        // Several parties or deployments may keep their root keys in one directory.
+        let [path, ledger_path] = ["signer-state", "key-ledger"]
+            .map(|stem| key.path.with_file_name(format!("{stem}.{:.16}", statement.first_root.to_string())));
+        let source = [&path, &ledger_path].into_iter().find(|source| source.exists());
+        let mut file: StateFile = source.map(|source| read_toml(source)).transpose()?.unwrap_or_default();
+        if file.format_version > FORMAT_VERSION {
+            let message = format!("format_version is {}; expected at most {FORMAT_VERSION}", file.format_version);
+            return Err(create_invalid_file_error(&path, message));
+        }
+        file.revoked_keys.extend(statement.iter_revoked());
+        if let Some((source, signed)) = source.zip(file.statement.take()) {
+            let merged =
+                signed.verify_chain(&statement.first_root).and_then(|stored| stored.merge_statement(&statement));
+            statement = merged.map_err(|error| create_invalid_file_error(source, error))?;
+        }
+        let (actual, expected) = (key.root_key.derive_verifying_key(), statement.get_newest_root());
+        if actual != expected {
+            let message = format!("the root key is {actual}; expected {expected}, the root of party {party}");
+            return Err(ApiError::InvalidRequest(message));
+        }
+        Ok(Self { site, path, file, statement })
+    }
+
+    /// Records and returns a directory serial above `site_serial` and every recorded one of the site of `plan`.
+    pub fn allocate_directory_serial(&mut self, plan: &SitePlan, site_serial: u32) -> Option<u32> {
+        let serial = self.file.directory_serials.entry(get_site_name(&plan.spec)).or_default();
+        *serial = site_serial.max(*serial).checked_add(1)?;
+        Some(*serial)
+    }
+
+    /// Keeps a site from a backup from renewing `delegation`, whose node has another key now.
+    pub fn mark_replaced(&mut self, delegation: &Delegation) {
+        self.file.revoked_keys.insert(get_key_id(&delegation.verifying_key));
+    }
+
+    /// Returns whether any root of the party has revoked or replaced `delegation`.
+    pub fn is_revoked(&self, delegation: &Delegation) -> bool {
+        self.statement.is_revoked(delegation) || self.file.revoked_keys.contains(&get_key_id(&delegation.verifying_key))
+    }
+
+    /// Signs the statement with `root`, unless it is empty, and writes the file and then the site's statement.
+    pub fn save_files(mut self, root: &SecretKey) -> Result<(), ApiError> {
+        let KeyStatement { party, first_root, .. } = self.statement;
+        self.file.format_version = FORMAT_VERSION;
+        self.file.revoked_keys.extend(self.statement.iter_revoked());
+        if self.statement != KeyStatement::new(party, first_root) {
+            let signed = self.file.statement.insert(Signed::sign(self.statement, root));
+            let result = signed.verify_chain(&first_root);
+            result.map_err(|error| ApiError::InvalidRequest(format!("{error}; see the limits in docs/keys.md")))?;
+        }
+        replace_toml(&self.path, &self.file)?;
+        self.file.statement.iter().try_for_each(|signed| replace_toml(&self.site.get_key_statement_file(party), signed))
+    }
+}
