@@ -111,12 +111,25 @@ pub enum Command {
         #[serde(skip_serializing_if = "Option::is_none")]
         size_overrides: Option<SizeOverrides>,
     },
+    /// Saves the same list in a table for `max_records`. Completes with the number of that version.
+    Resize { max_records: u64, dry_run: bool },
+    /// Completes with a [`TableSize`].
+    GetTableSize,
     /// Completes with the allowlisted expressions.
     GetAllowlist,
     /// Completes with a [`SourcesStatus`].
     GetStatus,
     /// Completes with one [`UrlSources`](blindlist_sources::UrlSources) for each URL.
     FindSources { urls: Vec<String> },
+}
+
+/// The capacity and the use of the publisher's table.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct TableSize {
+    /// The capacity.
+    pub max_records: u64,
+    /// The records in the table.
+    pub record_count: u64,
 }
 
 /// A whole request.

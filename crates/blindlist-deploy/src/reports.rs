@@ -34,8 +34,6 @@ impl AnyReport {
 pub struct ServerReport {
     /// The number of the configuration generation.
     pub generation: u32,
-    /// The capacity of the generation's table.
-    pub max_records: u64,
     /// The last Unix second at which the node's delegation is valid.
     pub delegation_not_after: u64,
     /// The delegation that the node uses.

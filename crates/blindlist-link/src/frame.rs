@@ -57,9 +57,14 @@ impl<'a> FrameWriter<'a> {
         Some(self.push_into(self.datagram_index, kind, size))
     }
 
+    /// Returns whether a frame body of `size` bytes fits.
+    pub(crate) fn has_room(&self, size: usize) -> bool {
+        self.find_datagram(size).is_some()
+    }
+
     /// Returns whether the tick carries a handshake message and has no room left for a frame body of `size` bytes.
     pub fn is_displaced_by_handshake(&self, size: usize) -> bool {
-        self.trailer_size > 0 && self.find_datagram(size).is_none()
+        self.trailer_size > 0 && !self.has_room(size)
     }
 
     /// Returns the index of the datagram that takes the next frame body of `size` bytes.

@@ -33,7 +33,10 @@ pub use frame::{
     get_frame_overflow_count, record_frame_overflow,
 };
 pub use identity::{Authorizer, Identity, PeerId, derive_public_key};
-pub use lane::{ChecksumError, Download, LaneSender, MAX_NAME_SIZE, Object, UnverifiedObject, get_lane_request_size};
+pub use lane::{
+    ChecksumError, Download, LaneSender, MAX_NAME_SIZE, Object, UnverifiedObject, get_lane_request_size,
+    get_min_lane_request_size,
+};
 pub use listener::{AddressGroup, Listener, ListenerLimits, SessionId};
 pub use pacing::{ClientPacer, LinkTimers, compute_link_offset};
 pub use peer::{PeerConfig, PeerLinks};

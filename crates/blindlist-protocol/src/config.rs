@@ -7,8 +7,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::error::check_range;
 use crate::{
-    Cell, ConfigError, Directory, KeyStatement, NodeId, NodeSecret, Operator, Role, STORE_COUNT, Signed, Topology,
-    Trust, TrustAnchors,
+    Cell, ConfigError, Directory, KeyStatement, NodeId, NodeSecret, Operator, OperatorSettings, Role, STORE_COUNT,
+    Signed, Topology, Trust, TrustAnchors,
 };
 
 /// The most publishers of one generation, standbys included.
@@ -143,9 +143,15 @@ impl NodeConfig {
         self.get_addresses().map(drop)
     }
 
-    /// Checks that a node that started with `self` can adopt `new`: only peers, directories and key statements may differ.
+    /// Checks that a node that started with `self` can adopt `new`: only peers, directories, key statements and
+    /// `max_records_limit` may differ.
     pub fn check_reload(&self, new: &Self) -> Result<(), ConfigError> {
-        let get_settings = |config: &Self| config.topology.as_ref().map(|topology| topology.settings.clone());
+        let get_settings = |config: &Self| {
+            config
+                .topology
+                .as_ref()
+                .map(|topology| OperatorSettings { max_records_limit: None, ..topology.settings.clone() })
+        };
         let get_link_settings = |config: &Self| {
             (config.replication.as_ref()).map(|links| {
                 (

@@ -9,6 +9,9 @@ use crate::{Digest, NodeId, Operator, Party, PublicKey, Role, STORE_QUORUM};
 #[derive(Debug, thiserror::Error, PartialEq, Eq)]
 #[allow(missing_docs, reason = "the messages describe the variants")]
 pub enum TrustError {
+    /// A version's table does not fit the link profile.
+    #[error("version {number} cannot be used: {reason}")]
+    UnsupportedLayout { number: u64, reason: String },
     #[error("the signature of a {context:?} value is invalid")]
     BadSignature { context: &'static str },
     #[error("{subject} expired at Unix time {not_after}; the time is {unix_seconds}")]

@@ -70,7 +70,7 @@ impl Generation {
             serial: 0,
             slot_kind: self.get_slot_kind(),
             stripe_count: 1,
-            max_depth: depth,
+            max_depth: MAX_DEPTH.min(depth + 1),
             request_interval_ms: self.request_interval_ms,
             slots_per_request: self.slots_per_request,
             deadline_ms: self.deadline_ms,

@@ -16,6 +16,7 @@ mod filter_files;
 mod generation;
 mod key_statement;
 mod keys;
+mod layout;
 mod link_profile;
 mod manifest;
 pub mod messages;
@@ -44,8 +45,9 @@ pub use filter_files::{
 pub use generation::{DeploymentId, Generation};
 pub use key_statement::{KeyId, KeyStatement, MinKeySerial, NamedVersion, RootRotation, get_key_id};
 pub use keys::{PublicKey, SecretKey};
+pub use layout::{LayoutLimits, TableLayout};
 pub use link_profile::{CLIENT_DATAGRAM_SIZE, LinkProfile};
-pub use manifest::{FilterDigests, Manifest, ManifestExtension, TableLayout};
+pub use manifest::{FilterDigests, Manifest, ManifestExtension};
 pub use node_id::{NodeId, Operator, Party, Role, STORE_COUNT, STORE_QUORUM};
 pub use profile::{DEFAULT_PREFILTER_BITS, DefaultLoad, DeploymentSpec, Profile, WorkerLayout, add_spare_leases};
 pub use signed::{Signable, Signed};

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use blindlist_table::{LEAF_LEVELS, MAX_DEPTH, PrefilterFormat};
+use blindlist_table::{Geometry, LEAF_LEVELS, MAX_DEPTH, PrefilterFormat};
 use serde::{Deserialize, Serialize};
 
 use crate::error::check_range;
@@ -54,6 +54,11 @@ impl LinkProfile {
     /// Returns the layout of a slot.
     pub fn get_slot_format(&self) -> SlotFormat {
         SlotFormat { kind: self.slot_kind, max_depth: self.max_depth }
+    }
+
+    /// Returns the largest table that the slots have room for.
+    pub fn get_max_geometry(&self) -> Geometry {
+        Geometry::with_depth(self.max_depth)
     }
 
     /// Returns how long after the first member of each group a client sends to the second.
@@ -160,14 +165,15 @@ impl LinkProfile {
 
     /// Checks that the slots have room for the keys and shares of a table with `layout`.
     pub fn check_layout(&self, layout: TableLayout) -> Result<(), ConfigError> {
-        let (depth, max_depth) = (layout.geometry.depth(), self.max_depth);
-        if depth > max_depth {
-            let max_records = layout.geometry.max_records();
+        if layout.geometry.depth() > self.max_depth {
             return Err(ConfigError::Invalid(format!(
-                "max_records {max_records} needs depth {depth}, and the link profile has max_depth {max_depth}"
+                "max_records is {}; the link profile has max_depth {}, which allows {}",
+                layout.geometry.max_records(),
+                self.max_depth,
+                self.get_max_geometry().max_records()
             )));
         }
-        check_range("the layout's stripe_count", layout.stripe_count, self.stripe_count..=u8::MAX)
+        check_range("the layout's stripe_count", layout.stripe_count, self.stripe_count..=self.stripe_count)
     }
 
     /// Returns the lanes of one operator that a delta can count on. Only located slots have lanes as small as that needs.

@@ -10,19 +10,9 @@ use blindlist_table::Geometry;
 use serde::de::{Error as _, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use crate::{ByteArray, DeploymentId, Digest, Signable, VersionId, get_restore_prefix, is_start_number};
+use crate::{ByteArray, DeploymentId, Digest, Signable, TableLayout, VersionId, get_restore_prefix, is_start_number};
 
 const FORMAT_VERSION: u8 = 2;
-
-/// The dimensions of a version's table.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct TableLayout {
-    /// The rows, which follow from `max_records`.
-    #[serde(rename = "max_records")]
-    pub geometry: Geometry,
-    /// The narrow tables that derive from the table of whole records, or 1 if there are none.
-    pub stripe_count: u8,
-}
 
 /// The fields that format 2 adds to a [`Manifest`].
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -106,6 +106,7 @@ impl Profile {
             worker_lane_bytes: 0,
             frontend_lane_bytes: if self == Self::Fleet { 8000 } else { 4000 },
             datagram_size: 1400,
+            max_records_limit: None,
         }
     }
 }

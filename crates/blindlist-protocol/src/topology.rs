@@ -9,7 +9,7 @@ use blindlist_table::SUBTABLE_COUNT;
 use serde::{Deserialize, Serialize};
 
 use crate::error::check_range;
-use crate::{ConfigError, Digest, Directory, DirectoryGroup, LinkProfile, STORE_COUNT, WorkerAssignment};
+use crate::{ConfigError, Digest, Directory, DirectoryGroup, LayoutLimits, LinkProfile, STORE_COUNT, WorkerAssignment};
 
 /// The settings that all nodes of one operator share. Operators choose them independently.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -46,6 +46,9 @@ pub struct OperatorSettings {
     pub frontend_lane_bytes: usize,
     /// The largest UDP payload on the operator's own links. Keep it within the path MTU.
     pub datagram_size: usize,
+    /// The largest `max_records` that the memory of the stores and workers allows. Without it, only the link profile limits a resize.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub max_records_limit: Option<u64>,
 }
 
 /// Returns the room of the links that a topology without `link_room_percent` was planned with.
@@ -70,6 +73,11 @@ impl OperatorSettings {
             },
             worker_count => WorkerAssignment::Pool { partition_count, worker_count, spare_count: self.parity_shards },
         }
+    }
+
+    /// Returns the tables that the operator can serve.
+    pub fn get_layout_limits(&self) -> LayoutLimits {
+        LayoutLimits { min_leaf_count: self.row_ranges as u32, max_records_limit: self.max_records_limit }
     }
 
     /// Returns the workers of one cell.

@@ -96,11 +96,13 @@ impl Trust {
             Some(signed) => generation.check_link_profile(signed.verify(&roots.publisher)?)?.clone(),
             None => generation.create_link_profile(),
         };
+        let initial_layout = generation.get_initial_layout()?;
+        link_profile.check_layout(initial_layout)?;
         let (deployment_id, statements) = (generation.compute_digest(), Arc::default());
         Ok(Self {
             roots,
             deployment_id,
-            initial_layout: generation.get_initial_layout()?,
+            initial_layout,
             generation,
             link_profile,
             signature_cache: None,
@@ -271,13 +273,20 @@ impl Trust {
     }
 
     /// Returns the geometry of the first table.
-    pub fn geometry(&self) -> Geometry {
+    pub fn initial_geometry(&self) -> Geometry {
         self.initial_layout.geometry
     }
 
     /// Returns the dimensions of the table of `manifest`.
     pub fn get_layout(&self, manifest: &Manifest) -> TableLayout {
         manifest.extension.as_ref().map_or(self.initial_layout, |extension| extension.layout)
+    }
+
+    /// Checks that `manifest` belongs to this deployment, and that the slots have room for its table.
+    pub(crate) fn check_manifest(&self, manifest: &Manifest) -> Result<(), TrustError> {
+        self.check_deployment(manifest.deployment)?;
+        let result = self.link_profile.check_layout(self.get_layout(manifest));
+        result.map_err(|error| TrustError::UnsupportedLayout { number: manifest.number, reason: error.to_string() })
     }
 
     /// Returns the Noise prologue, which confines a link to this deployment and to this layout of frames.

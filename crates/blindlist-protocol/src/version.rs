@@ -94,7 +94,7 @@ impl Delegated<Manifest> {
     /// Returns the manifest if a publisher signed it for the generation of `trust`.
     pub fn verify_manifest(&self, trust: &Trust, unix_seconds: u64) -> Result<&Manifest, TrustError> {
         let manifest = self.verify(trust, Role::Publisher, unix_seconds)?;
-        trust.check_deployment(manifest.deployment)?;
+        trust.check_manifest(manifest)?;
         Ok(manifest)
     }
 }

@@ -66,6 +66,7 @@ fn fleet_client_uses_at_most_1_35_megabytes_per_hour() {
     let spec = DeploymentSpec::new(Profile::Fleet, 16_000_000).unwrap();
     let layout = ClientLayout::new(&spec.create_link_profile()).unwrap();
     assert_eq!([layout.request_shape.datagram_count, layout.response_shape.datagram_count], [1, 2]);
+    assert_eq!([layout.request_shape.datagram_size, layout.response_shape.datagram_size], [532, 1095]);
     let tick_bytes: usize = [layout.request_shape, layout.response_shape]
         .iter()
         .map(|shape| shape.datagram_count * (shape.datagram_size + IPV4_UDP_HEADER_SIZE))

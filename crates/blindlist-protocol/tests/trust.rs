@@ -195,3 +195,52 @@ fn known_issue_411_history_rejects_a_version_that_was_signed_after_the_revocatio
     let forged = certify_manifest(&deployment, create_manifest(&trust, 7));
     assert!(forged.verify(&trust.to_historical(), 0).is_err(), "revoked keys have forged a saved version");
 }
+
+#[test]
+fn manifest_formats_round_trip_and_an_unknown_one_is_refused() {
+    let (_, trust) = generate_deployment(1);
+    let first = create_manifest(&trust, 7);
+    let second = Manifest { extension: Some(ManifestExtension::new(trust.initial_geometry())), ..first.clone() };
+    for manifest in [&first, &second] {
+        assert_eq!(decode::<(Manifest, u8)>(&encode(&(manifest, 9u8))).unwrap(), (manifest.clone(), 9));
+        assert_eq!(trust.get_layout(manifest).geometry, trust.initial_geometry());
+    }
+    assert_ne!(first.compute_id(), second.compute_id());
+    let mut bytes = encode(&second);
+    assert_eq!(std::mem::replace(&mut bytes[33], 3), 2);
+    assert!(decode::<Manifest>(&bytes).is_err());
+}
+
+#[test]
+fn manifest_whose_table_exceeds_the_link_profile_is_refused() {
+    let (deployment, trust) = generate_deployment(1);
+    let verify = |max_records| {
+        let extension = Some(ManifestExtension::new(blindlist_table::Geometry::new(max_records).unwrap()));
+        let manifest = Manifest { extension, ..create_manifest(&trust, 7) };
+        certify_manifest(&deployment, manifest).verify(&trust, NOT_AFTER).map(drop)
+    };
+    let limit = trust.link_profile().get_max_geometry().max_records();
+    assert!(limit >= 2 * trust.generation().max_records);
+    assert_eq!(verify(limit), Ok(()));
+    assert!(matches!(verify(limit + 1), Err(TrustError::UnsupportedLayout { number: 7, .. })));
+}
+
+#[test]
+fn link_profile_needs_the_publishers_root_and_the_deployments_fixed_values() {
+    let (deployment, trust) = generate_deployment(1);
+    let open = |link_profile, party: Party| {
+        let link_profile = Some(Signed::sign(link_profile, &deployment.root_secrets[party as usize]));
+        Trust::new(&TrustAnchors { link_profile, ..deployment.trust.clone() })
+    };
+    let deeper = LinkProfile { serial: 1, max_depth: 20, ..trust.link_profile().clone() };
+    let opened = open(deeper.clone(), Party::Publisher).unwrap();
+    assert_eq!((opened.link_profile(), opened.deployment_id()), (&deeper, trust.deployment_id()));
+    assert!(open(deeper.clone(), Party::A).is_err());
+    for other in [
+        LinkProfile { deployment: Digest::default(), ..deeper.clone() },
+        LinkProfile { freshness_ms: 2 * deeper.freshness_ms, ..deeper.clone() },
+        LinkProfile { format_version: 2, ..deeper },
+    ] {
+        assert!(open(other, Party::Publisher).is_err());
+    }
+}

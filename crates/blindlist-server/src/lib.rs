@@ -33,7 +33,7 @@ pub use replica::{
     list_saved_versions, list_version_files, read_change_counts, read_saved_contents, read_saved_version,
     verify_seed_file,
 };
-pub use resources::{Resources, StartError, create_coding, list_slice_specs};
+pub use resources::{Resources, StartError, create_batch_layout, create_coding, list_slice_specs};
 pub use slice_object::{SliceObject, decompress_part};
 pub use store::{Store, StoreStatus};
 pub use worker::{EvaluatorCounters, Worker, WorkerOptions, WorkerReport};

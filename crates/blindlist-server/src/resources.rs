@@ -2,7 +2,8 @@
 
 use std::sync::Arc;
 
-use blindlist_protocol::{ConfigError, OperatorSettings, WorkerAssignment};
+use blindlist_protocol::messages::batch::BatchLayout;
+use blindlist_protocol::{ConfigError, LinkProfile, OperatorSettings, TableLayout};
 use blindlist_runtime::{Disk, Executor, Random};
 use blindlist_scan::{Coding, SliceSpec};
 use blindlist_table::Geometry;
@@ -37,7 +38,24 @@ pub fn create_coding(geometry: Geometry, settings: &OperatorSettings) -> Result<
         .map_err(ConfigError::from_cause)
 }
 
-/// Returns the slices that the worker at `worker_index` within its cell holds.
-pub fn list_slice_specs(coding: Coding, assignment: WorkerAssignment, worker_index: usize) -> Vec<SliceSpec> {
-    assignment.get_slice_indices(worker_index).map(|index| coding.get_slice_spec(index)).collect()
+/// Returns the slices of a table with `layout` that the worker at `worker_index` within its cell holds.
+pub fn list_slice_specs(
+    layout: TableLayout,
+    settings: &OperatorSettings,
+    worker_index: usize,
+) -> Result<Vec<SliceSpec>, ConfigError> {
+    let coding = create_coding(layout.geometry, settings)?;
+    Ok(settings.get_assignment().get_slice_indices(worker_index).map(|index| coding.get_slice_spec(index)).collect())
+}
+
+/// Returns the sizes on the links between frontends and workers, which have room for the largest table of `link_profile`.
+pub fn create_batch_layout(
+    link_profile: &LinkProfile,
+    settings: &OperatorSettings,
+) -> Result<BatchLayout, ConfigError> {
+    BatchLayout::new(
+        link_profile,
+        settings,
+        create_coding(link_profile.get_max_geometry(), settings)?.slice_answer_size(),
+    )
 }

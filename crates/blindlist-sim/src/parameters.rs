@@ -22,6 +22,8 @@ pub struct Parameters {
     pub load: f64,
     /// The probability that an update has records that do not fit the table, so that the publisher reseeds it.
     pub reseed_probability: f64,
+    /// The probability that an update also gives the table another `max_records`.
+    pub resize_probability: f64,
     /// Whether both operators decrypt their client links, which the key tests and the attacks need.
     pub is_intercepted: bool,
     /// What further sessions do at the first group of operator A, and their number. They have one address.
@@ -67,6 +69,7 @@ impl Default for Parameters {
             worker_lane_bytes: 12_000,
             frontend_lane_bytes: 2000,
             datagram_size: 16_000,
+            max_records_limit: None,
         };
         let spec = DeploymentSpec {
             generation,
@@ -84,6 +87,7 @@ impl Default for Parameters {
             client_count: 2,
             load: 0.2,
             reseed_probability: 0.0,
+            resize_probability: 0.0,
             is_intercepted: false,
             misbehaving_sessions: None,
             planted_bug: None,

@@ -1,13 +1,14 @@
 //! The list updates that the simulation submits, and the check that saved versions are made of exactly those.
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use blindlist_protocol::{Manifest, Role, SlotFormat, SlotKind};
 use blindlist_runtime::simulation::{HostId, draw_bool, draw_duration};
 use blindlist_runtime::{Random, Time};
-use blindlist_server::{Publication, PublicationId};
-use blindlist_table::{Change, Record, ThreatType};
+use blindlist_server::{Edit, Publication, PublicationId, Request, RequestMode};
+use blindlist_table::{Change, Geometry, Record, ThreatType};
 use blindlist_url::hash_expression;
 
 use crate::collisions::CollisionFinder;
@@ -38,6 +39,9 @@ pub(crate) struct Publications {
     updates: Vec<Publication>,
     format: SlotFormat,
     reseed_probability: f64,
+    resize_probability: f64,
+    /// The `max_records` of a resize.
+    record_range: RangeInclusive<u64>,
     /// The index of the update that each publisher process has accepted and not finished.
     pending: BTreeMap<HostId, (PublicationId, usize)>,
     start_counts: BTreeMap<HostId, u64>,
@@ -56,6 +60,9 @@ impl Publications {
             updates: Vec::new(),
             format: parameters.spec.create_link_profile().get_slot_format(),
             reseed_probability: parameters.reseed_probability,
+            resize_probability: parameters.resize_probability,
+            record_range: parameters.spec.generation.max_records
+                ..=parameters.spec.create_link_profile().get_max_geometry().max_records(),
             pending: BTreeMap::new(),
             start_counts: BTreeMap::new(),
             interval: None,
@@ -137,10 +144,20 @@ impl Publications {
                 self.add_collisions(&mut update, version.manifest());
             }
             tracing::info!("submitting update {} to host {host}", self.updates.len());
-            self.pending.insert(host, (publisher.submit_publication(update.clone()), self.updates.len()));
+            let (Publication { changes, replace, .. }, geometry) = (update.clone(), self.draw_geometry());
+            let edit = Edit { changes, replace, geometry, ..Edit::default() };
+            let request = Request { planner: Box::new(|_, _| Ok(edit)), mode: RequestMode::Write };
+            self.pending.insert(host, (publisher.submit_request(request), self.updates.len()));
             self.updates.push(update);
         }
         Ok(())
+    }
+
+    /// Returns the geometry to which an update resizes the table, if it does.
+    fn draw_geometry(&mut self) -> Option<Geometry> {
+        let (start, end) = self.record_range.clone().into_inner();
+        let is_resized = self.resize_probability > 0.0 && draw_bool(&mut *self.random, self.resize_probability);
+        is_resized.then(|| Geometry::new(start + self.random.next_below(end - start + 1)).expect("the range is valid"))
     }
 
     /// Adds the records that a nearly empty table with the seed of `manifest` needs to use both sub-tables, or to be reseeded.

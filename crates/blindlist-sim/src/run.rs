@@ -56,12 +56,16 @@ pub fn run_seed(seed: u64) -> Result<Statistics, Violation> {
     if is_pool(&parameters) && random.next_below(4) == 0 {
         parameters.shorten_reply_timeout();
     }
+    if random.next_below(4) == 0 {
+        parameters.resize_probability = 0.15;
+    }
     tracing::info!("{schedule:?} schedule with {parameters:?}");
     let slot_kind = parameters.spec.generation.get_slot_kind();
     let cell_kind = if is_pool(&parameters) { "pool" } else { "coded cell" };
     let features = [
         ("seeds compared with idle clients", has_idle_run),
         ("seeds with a 30 s tick", parameters.spec.generation.request_interval_ms == 30_000),
+        ("seeds with resizes", parameters.resize_probability > 0.0),
         ("seeds with hundreds of clients", parameters.client_count >= 200),
         ("seeds with misbehaving sessions", parameters.misbehaving_sessions.is_some()),
     ];

@@ -209,7 +209,8 @@ impl Table {
             parallel::sort_by(&mut entries, |left, right| left.1[..32].cmp(&right.1[..32]));
         }
         let count_entries = |operation| entries.iter().filter(|entry| entry.0 == operation).count() as u64;
-        self.check_record_count(self.record_count + count_entries(Operation::Add) - count_entries(Operation::Remove))?;
+        self.geometry
+            .check_record_count(self.record_count + count_entries(Operation::Add) - count_entries(Operation::Remove))?;
         let delta = Delta::from_entries(&entries);
         let counts = delta.counts;
         Ok((delta, counts))

@@ -68,6 +68,12 @@ impl Geometry {
         Ok(Self { max_records, leaf_count })
     }
 
+    /// Returns the largest geometry whose depth is at most `depth`, which must be from [`LEAF_LEVELS`] to [`MAX_DEPTH`].
+    pub fn with_depth(depth: u32) -> Self {
+        let cell_count = ((SUBTABLE_COUNT * CELLS_PER_ROW) as u64) << depth;
+        Self::new(MAX_RECORDS.min(cell_count * MAX_LOAD_PER_MILLE / 1000)).expect("max_records is within its range")
+    }
+
     /// Returns the maximum number of records.
     pub fn max_records(self) -> u64 {
         self.max_records

@@ -12,8 +12,10 @@
 //! 3. After 65,536 rows the search fails with `TableError::InsertionFailed`, and the table is unchanged. The publisher
 //!    retries with another seed. No record is ever dropped.
 //!
-//! With a new seed, all records are inserted into an empty table in hash order. Without one, placement depends on the
-//! sequence of deltas, which is why a snapshot stores it.
+//! With a new seed, all records are inserted into an empty table in hash order. With a new geometry and the same seed,
+//! each unchanged record first takes an empty cell of its present sub-table if there is one, in hash order, so that the
+//! located prefilter hardly changes. Otherwise placement depends on the sequence of deltas, which is why a snapshot
+//! stores it.
 
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
@@ -160,6 +162,14 @@ impl<'a> PlacementEdit<'a> {
     pub(crate) fn replace_cell(&mut self, cell: CellId, source: Source) {
         let (row, column) = self.modify_cell(cell);
         row.source_codes[column] = source.to_code();
+    }
+
+    /// Puts a record into its candidate row of `subtable`. Returns false, and modifies nothing, if that row is full.
+    pub(crate) fn try_subtable(&mut self, row_ids: [u32; SUBTABLE_COUNT], subtable: usize, source: Source) -> bool {
+        let column = self.placement[row_ids[subtable] as usize].find_empty_column();
+        column
+            .map(|column| self.set_cell(get_cell_id(row_ids[subtable], column), row_ids[1 - subtable], source))
+            .is_some()
     }
 
     /// Inserts records, given as candidate row IDs and source, in order. If one fails, rolls back the whole edit.

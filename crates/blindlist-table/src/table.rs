@@ -154,16 +154,18 @@ impl Table {
             .map(|cell| cell as CellId)
     }
 
-    /// Fails if `record_count` exceeds the geometry.
-    pub(crate) fn check_record_count(&self, record_count: u64) -> Result<(), TableError> {
-        let max_records = self.geometry.max_records();
-        if record_count > max_records { Err(TableError::TooManyRecords { record_count, max_records }) } else { Ok(()) }
-    }
-
     pub(crate) fn hash_all_rows(&mut self) {
         for (subtable, tree) in self.trees.iter_mut().enumerate() {
             tree.hash_all_rows(get_subtable_rows(&self.rows, subtable));
         }
+    }
+}
+
+impl Geometry {
+    /// Fails if `record_count` exceeds `max_records`.
+    pub fn check_record_count(self, record_count: u64) -> Result<(), TableError> {
+        let max_records = self.max_records();
+        if record_count > max_records { Err(TableError::TooManyRecords { record_count, max_records }) } else { Ok(()) }
     }
 }
 

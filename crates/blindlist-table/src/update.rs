@@ -4,7 +4,7 @@ use std::fmt;
 
 use crate::delta::{Delta, Operation, sort_by_hash};
 use crate::encoding::{xor_arrays, xor_into};
-use crate::geometry::{CELLS_PER_ROW, LEAF_ROWS, ROW_SIZE, Row, SUBTABLE_COUNT, Seed};
+use crate::geometry::{CELLS_PER_ROW, Geometry, LEAF_ROWS, ROW_SIZE, Row, SUBTABLE_COUNT, Seed};
 use crate::merkle::Roots;
 use crate::merkle_tree::NodeDiff;
 use crate::parallel;
@@ -53,7 +53,7 @@ enum Undo {
 }
 
 impl Applied {
-    /// Returns the changed rows and nodes, or `None` after a reseed or a delta that changes much of the table.
+    /// Returns the changed rows and nodes, or `None` after a reseed, a resize or a delta that changes much of the table.
     pub fn diff(&self) -> Option<&TableDiff> {
         match &self.undo {
             Undo::Patch { diff, .. } => Some(diff),
@@ -119,16 +119,28 @@ impl Table {
     /// Applies `delta`, and places every record again if `seed` differs from the table's. The result depends only on
     /// the table, `delta` and `seed`. On error the table is unchanged.
     pub fn apply_delta(&mut self, delta: &Delta, seed: &Seed) -> Result<Applied, TableError> {
+        self.apply_delta_with_geometry(delta, self.geometry, seed)
+    }
+
+    /// Like [`Table::apply_delta`], and also places every record again if `geometry` differs from the table's.
+    pub fn apply_delta_with_geometry(
+        &mut self,
+        delta: &Delta,
+        geometry: Geometry,
+        seed: &Seed,
+    ) -> Result<Applied, TableError> {
         let edits = self.locate_entries(delta)?;
         let record_count = self.record_count + delta.counts().added - delta.counts().removed;
-        self.check_record_count(record_count)?;
+        geometry.check_record_count(record_count)?;
         let old_roots = self.roots();
         let bulk_count =
             if self.rows.len() >= MIN_BULK_ROW_COUNT && self.record_count > 0 { BULK_ENTRY_COUNT } else { 0 };
-        let undo = if *seed == self.seed && delta.len() <= bulk_count.max(self.rows.len() / MIN_ROWS_PER_DIFF_ENTRY) {
+        let undo = if (geometry, *seed) == (self.geometry, self.seed)
+            && delta.len() <= bulk_count.max(self.rows.len() / MIN_ROWS_PER_DIFF_ENTRY)
+        {
             self.patch_in_place(delta, &edits)?
         } else {
-            let successor = self.build_successor(delta, &edits, seed)?;
+            let successor = self.build_successor(delta, &edits, geometry, seed)?;
             Undo::Replace(Box::new(std::mem::replace(self, successor)))
         };
         self.record_count = record_count;
@@ -197,20 +209,34 @@ impl Table {
     }
 
     /// Returns a new table with the result of `delta`, except for its `record_count`.
-    fn build_successor(&self, delta: &Delta, edits: &[Edit], seed: &Seed) -> Result<Self, TableError> {
-        let mut successor = Self::new(self.geometry, *seed);
-        let undo_log = if *seed == self.seed {
+    fn build_successor(
+        &self,
+        delta: &Delta,
+        edits: &[Edit],
+        geometry: Geometry,
+        seed: &Seed,
+    ) -> Result<Self, TableError> {
+        let mut successor = Self::new(geometry, *seed);
+        let undo_log = if (geometry, *seed) == (self.geometry, self.seed) {
             successor.placement = self.placement.clone();
             place_edits(&mut successor.placement, edits)?
         } else {
             let sources = self.list_final_sources(edits);
             let get_hash = |index: usize| self.get_source_record(delta, sources[index]).hash();
-            let insertions = parallel::map_items(&sort_by_hash(sources.len(), get_hash), |&(_, index)| {
+            let mut insertions = parallel::map_items(&sort_by_hash(sources.len(), get_hash), |&(_, index)| {
                 (successor.get_row_ids(get_hash(index as usize)), sources[index as usize])
             });
-            PlacementEdit::new(&mut successor.placement)
-                .insert_records(insertions)
-                .ok_or(TableError::InsertionFailed)?
+            let mut placement_edit = PlacementEdit::new(&mut successor.placement);
+            if *seed == self.seed {
+                let subtable_cell_count = self.geometry.row_count() as usize * CELLS_PER_ROW;
+                insertions.retain(|&(row_ids, source)| match source {
+                    Source::Cell(cell) => {
+                        !placement_edit.try_subtable(row_ids, cell as usize / subtable_cell_count, source)
+                    }
+                    Source::Entry(_) => true,
+                });
+            }
+            placement_edit.insert_records(insertions).ok_or(TableError::InsertionFailed)?
         };
         let placement = &successor.placement[..];
         parallel::map_chunks(&mut successor.rows, 2 * LEAF_ROWS, parallel::is_large(placement.len()), |first, rows| {

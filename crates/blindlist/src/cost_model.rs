@@ -3,7 +3,6 @@
 use anyhow::Result;
 use blindlist_protocol::messages::batch::BatchLayout;
 use blindlist_protocol::{DeploymentSpec, Generation, LinkProfile, OperatorSettings};
-use blindlist_server::create_coding;
 use blindlist_table::{ROW_SIZE, SUBTABLE_COUNT};
 
 /// CPU seconds per slot in one frontend, on a client link with one slot per request.
@@ -95,8 +94,7 @@ pub fn get_link_cpus(spec: &DeploymentSpec) -> Result<f64> {
 
 /// Returns the sizes on a link between a frontend and a worker.
 pub fn create_batch_layout(spec: &DeploymentSpec) -> Result<BatchLayout> {
-    let coding = create_coding(spec.generation.validate()?, &spec.settings)?;
-    Ok(BatchLayout::new(&spec.create_link_profile(), &spec.settings, coding.slice_answer_size())?)
+    Ok(blindlist_server::create_batch_layout(&spec.create_link_profile(), &spec.settings)?)
 }
 
 /// Returns the row bytes that a cell scans for one slot, parity included.

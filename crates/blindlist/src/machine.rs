@@ -18,14 +18,13 @@ pub fn select_backend(name: Option<&str>) -> Result<Backend> {
 
 /// Refuses a loopback cluster whose copies of the table alone exceed this machine's memory.
 #[cfg_attr(not(feature = "tools"), expect(dead_code))]
-pub fn check_memory(spec: &DeploymentSpec) -> Result<()> {
+pub fn check_memory(spec: &DeploymentSpec, max_records: u64) -> Result<()> {
     let read_total = || {
         let text = std::fs::read_to_string("/proc/meminfo").ok()?;
         Some(text.strip_prefix("MemTotal:")?.split_whitespace().next()?.parse::<f64>().ok()? * 1024.0)
     };
     let cell_copy_count = spec.settings.get_assignment().get_copy_count();
     let copy_count = (2 * STORE_COUNT + 1) as f64 + 2.0 * spec.cell_count as f64 * cell_copy_count;
-    let max_records = spec.generation.max_records;
     let required = copy_count * max_records as f64 * RECORD_SIZE as f64;
     if let Some(total) = read_total().filter(|&total| required > total) {
         bail!(

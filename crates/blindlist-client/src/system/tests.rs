@@ -50,7 +50,7 @@ impl Fixture {
         let deployment = Deployment::generate(&spec, u64::MAX, &mut SeededRandom::new(0), allocate_address).unwrap();
         let (trust, root) = (Arc::new(Trust::new(&deployment.trust).unwrap()), tempfile::tempdir().unwrap());
         let records = (0..RECORD_COUNT).map(|index| Record::new(compute_hash(index), ThreatType::Malware, "").unwrap());
-        let table = Table::build(trust.geometry(), [0; 32], records).unwrap();
+        let table = Table::build(trust.initial_geometry(), [0; 32], records).unwrap();
         let format = spec.create_link_profile().get_prefilter_format().unwrap();
         let state = PrefilterState::from_table(format, &table, &PopularSites::default()).unwrap();
         let (zero, filter) = (Digest::default(), ByteArray(state.filter().digest()));

@@ -12,8 +12,8 @@ use std::ops::Range;
 use super::UnverifiedObject;
 use super::blocks::BlockBuffer;
 use super::message::{
-    ChunkHeader, MAX_NAME_SIZE, MAX_RANGE_LENGTH, MAX_REQUEST_RANGES, MAX_STREAM_SIZE, Variant, compute_name_tag,
-    encode_request, get_lane_request_size,
+    ChunkHeader, MAX_NAME_SIZE, MAX_RANGE_LENGTH, MAX_REQUEST_RANGES, MAX_STREAM_SIZE, MIN_REQUEST_RANGES, Variant,
+    compute_name_tag, encode_request, get_request_size,
 };
 use super::object::CHECKSUM_SIZE;
 use super::ranges::MissingRanges;
@@ -117,7 +117,7 @@ impl Download {
 
     /// Asks the link `source_index` for the next `lane_bytes` missing bytes. Call it once per tick of that link.
     ///
-    /// Returns whether it pushed a frame, whose body has [`get_lane_request_size`] bytes.
+    /// Returns whether it pushed a frame, which has as many ranges as `writer` has room for.
     pub fn write_request(&mut self, writer: &mut FrameWriter, source_index: usize, lane_bytes: usize) -> bool {
         if self.is_complete() {
             return false;
@@ -135,10 +135,13 @@ impl Download {
         if matches!(self.mode, Mode::Exclusive { source, .. } if source != source_index) {
             return false;
         }
-        let Some(body) = writer.push_reserved(FRAME_LANE_REQUEST, get_lane_request_size(self.name.len())) else {
+        let get_size = |range_count| get_request_size(self.name.len(), range_count);
+        let range_count = (MIN_REQUEST_RANGES..=MAX_REQUEST_RANGES).rfind(|&count| writer.has_room(get_size(count)));
+        let range_count = range_count.unwrap_or(MIN_REQUEST_RANGES);
+        let Some(body) = writer.push_reserved(FRAME_LANE_REQUEST, get_size(range_count)) else {
             return false;
         };
-        let ranges = self.choose_ranges(budget);
+        let ranges = self.choose_ranges(budget, range_count);
         encode_request(body, &self.name, &ranges);
         let in_flight = &mut self.requested.entry(source_index).or_default().in_flight;
         in_flight.extend(ranges);
@@ -258,8 +261,8 @@ impl Download {
     }
 
     /// Returns lost ranges and then the ranges at the cursor, `budget` bytes in all.
-    fn choose_ranges(&mut self, budget: u64) -> Vec<Range<u64>> {
-        let mut request = Request { ranges: Vec::with_capacity(MAX_REQUEST_RANGES), budget };
+    fn choose_ranges(&mut self, budget: u64, max_count: usize) -> Vec<Range<u64>> {
+        let mut request = Request { ranges: Vec::with_capacity(max_count), budget, max_count };
         let Some(Assembly { missing, variant, .. }) = &self.assembly else {
             while !request.is_full() {
                 self.cursor = request.push_range(self.cursor..MAX_STREAM_SIZE) % MAX_STREAM_SIZE;
@@ -268,7 +271,7 @@ impl Download {
         };
         for _ in 0..OVERDUE_CHECKS_PER_REQUEST {
             // The last range is left for the cursor, which fills the lane however small the lost ranges are.
-            let has_room = request.budget > 0 && request.ranges.len() < MAX_REQUEST_RANGES - 1;
+            let has_room = request.budget > 0 && request.ranges.len() < max_count - 1;
             let Some(overdue) = self.overdue.front_mut().filter(|_| has_room) else { break };
             match missing.find_first(overdue.clone()) {
                 Some(lost) => overdue.start = request.push_range(lost),
@@ -278,7 +281,7 @@ impl Download {
         // One cycle at most, so that a small remainder is asked for once.
         for mut bounds in [self.cursor..variant.stream_size, 0..self.cursor] {
             while let Some(mut range) = missing.find_first(bounds.clone()).filter(|_| !request.is_full()) {
-                if request.ranges.len() == MAX_REQUEST_RANGES - 1 {
+                if request.ranges.len() == max_count - 1 {
                     // Spans further gaps with the bytes between them, since the lane would otherwise carry padding.
                     range.end = bounds.end;
                 }
@@ -301,11 +304,12 @@ fn is_chunk_in_range(header: &ChunkHeader, chunk_size: usize, range: &Range<u64>
 struct Request {
     ranges: Vec<Range<u64>>,
     budget: u64,
+    max_count: usize,
 }
 
 impl Request {
     fn is_full(&self) -> bool {
-        self.budget == 0 || self.ranges.len() == MAX_REQUEST_RANGES
+        self.budget == 0 || self.ranges.len() == self.max_count
     }
 
     /// Adds as much of `range` as the budget allows and returns the end of that part.

@@ -5,7 +5,7 @@
 //!
 //! | Frame | Body |
 //! |---|---|
-//! | Request | Name length (1), name (up to 96), 8 ranges of offset (5) and length (3); unused ranges are zero |
+//! | Request | Name length (1), name (up to 96), 2 to 8 ranges of offset (5) and length (3); unused ranges are zero |
 //! | Chunk | First 4 bytes of the name's BLAKE3 hash, first 4 bytes of the checksum, stream size (5), offset (5), data |
 //!
 //! Offsets wrap around at the stream size, so a small object arrives in one round trip from any source.
@@ -24,11 +24,22 @@ const OFFSET_SIZE: usize = 5;
 const LENGTH_SIZE: usize = 3;
 const RANGE_SIZE: usize = OFFSET_SIZE + LENGTH_SIZE;
 pub(super) const MAX_RANGE_LENGTH: u64 = (1 << 24) - 1;
+/// One for a lost range and one for the cursor.
+pub(super) const MIN_REQUEST_RANGES: usize = 2;
 pub(super) const MAX_REQUEST_RANGES: usize = 8;
 
 /// Returns the body size of the largest lane request for a name of `name_size` bytes.
 pub const fn get_lane_request_size(name_size: usize) -> usize {
-    1 + name_size + MAX_REQUEST_RANGES * RANGE_SIZE
+    get_request_size(name_size, MAX_REQUEST_RANGES)
+}
+
+/// Returns the body size of the smallest lane request for a name of `name_size` bytes.
+pub const fn get_min_lane_request_size(name_size: usize) -> usize {
+    get_request_size(name_size, MIN_REQUEST_RANGES)
+}
+
+pub(super) const fn get_request_size(name_size: usize, range_count: usize) -> usize {
+    1 + name_size + range_count * RANGE_SIZE
 }
 
 /// Returns the tag by which a chunk names its object.
@@ -44,7 +55,7 @@ fn read_integer(bytes: &[u8]) -> u64 {
     bytes.iter().rev().fold(0, |value, &byte| value << 8 | u64::from(byte))
 }
 
-/// Writes a request to `body`, which has `get_lane_request_size` zeroed bytes. Unused ranges stay empty.
+/// Writes a request to `body`, which has `get_request_size` zeroed bytes. Unused ranges stay empty.
 pub(super) fn encode_request(body: &mut [u8], name: &[u8], ranges: &[Range<u64>]) {
     body[0] = name.len() as u8;
     body[1..][..name.len()].copy_from_slice(name);
@@ -57,7 +68,8 @@ pub(super) fn encode_request(body: &mut [u8], name: &[u8], ranges: &[Range<u64>]
 /// Returns the name and the nonempty ranges of a request.
 pub(super) fn decode_request(body: &[u8]) -> Option<(&[u8], impl Iterator<Item = Range<u64>>)> {
     let name_size = usize::from(*body.first()?);
-    if name_size > MAX_NAME_SIZE || body.len() != get_lane_request_size(name_size) {
+    let mut sizes = (MIN_REQUEST_RANGES..=MAX_REQUEST_RANGES).map(|count| get_request_size(name_size, count));
+    if name_size > MAX_NAME_SIZE || !sizes.any(|size| size == body.len()) {
         return None;
     }
     let (name, entries) = body[1..].split_at(name_size);

@@ -11,6 +11,6 @@ mod sender;
 
 pub use download::Download;
 pub(crate) use message::CHUNK_OVERHEAD;
-pub use message::{MAX_NAME_SIZE, get_lane_request_size};
+pub use message::{MAX_NAME_SIZE, get_lane_request_size, get_min_lane_request_size};
 pub use object::{ChecksumError, Object, UnverifiedObject};
 pub use sender::LaneSender;

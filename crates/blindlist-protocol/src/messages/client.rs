@@ -184,7 +184,11 @@ impl ClientLayout {
         let request_frames = [
             (RequestHeader::MAX_SIZE, 1),
             (size_of::<SlotHeader>() + slot.get_keys_size(), link_profile.slots_per_request.into()),
-            (ObjectName::get_short_request_size(), 1),
+            // The request of a located slot is one datagram, in which the room of a hello holds the further ranges.
+            match slot.kind {
+                SlotKind::Located => (ObjectName::get_min_request_size(), 1),
+                SlotKind::Paired => (ObjectName::get_short_request_size(), 1),
+            },
         ];
         Ok(Self {
             slot,

@@ -13,7 +13,7 @@ pub mod replication;
 
 pub use fetcher::Fetcher;
 
-use blindlist_link::{FrameWriter, get_lane_request_size, record_frame_overflow};
+use blindlist_link::{FrameWriter, get_lane_request_size, get_min_lane_request_size, record_frame_overflow};
 use postcard::ser_flavors::Size;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -104,6 +104,11 @@ impl ObjectName {
     /// Returns the size of a lane request for the longest name on a client or frontend link.
     pub fn get_short_request_size() -> usize {
         get_lane_request_size(encode(&Self::CertifiedManifest(u64::MAX)).len())
+    }
+
+    /// Returns the least size of a lane request for that name. Only a tick with a client's hello needs so short a one.
+    pub fn get_min_request_size() -> usize {
+        get_min_lane_request_size(encode(&Self::CertifiedManifest(u64::MAX)).len())
     }
 
     /// Returns the size of a lane request for the longest name on a worker link.

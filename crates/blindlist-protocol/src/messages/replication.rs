@@ -4,7 +4,9 @@ use blindlist_link::{Shape, get_lane_request_size};
 use serde::{Deserialize, Serialize};
 
 use super::Message;
-use crate::{ConfigError, Delegated, Digest, Receipt, Replication, Role, STORE_COUNT, Signable, VersionId};
+use crate::{
+    ConfigError, Delegated, Digest, LayoutLimits, Receipt, Replication, Role, STORE_COUNT, Signable, VersionId,
+};
 
 /// A publisher's claim to an epoch, and its proposal of a version in that epoch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -65,11 +67,13 @@ pub struct ReplicaReport {
     pub snapshots: Option<(u64, u64)>,
     /// The version `saved`, if the store vouches for it for the whole freshness bound and has voted for no successor.
     pub current: Option<CurrentVersion>,
+    /// The tables that the store's operator can serve.
+    pub layout_limits: LayoutLimits,
 }
 
 impl Message for ReplicaReport {
     const KIND: u8 = 64;
-    const MAX_SIZE: usize = 978;
+    const MAX_SIZE: usize = 994;
 }
 
 /// A publisher's statement of how long ago its process created its newest versions. None was saved before that.
@@ -204,6 +208,7 @@ mod tests {
             receipt: Some(Delegated::sign(Receipt { version, incarnation: u64::MAX }, &secret)),
             snapshots: Some((u64::MAX, u64::MAX)),
             current: Some(CurrentVersion { version, age_ms: u64::MAX }),
+            layout_limits: LayoutLimits { min_leaf_count: u32::MAX, max_records_limit: Some(u64::MAX) },
         };
         assert_eq!(encode(&report).len(), ReplicaReport::MAX_SIZE);
         let ages = CreationAges { ages_ms: vec![(version, u32::MAX); crate::MAX_LIVE_VERSIONS] };

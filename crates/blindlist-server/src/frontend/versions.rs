@@ -99,7 +99,8 @@ pub(super) struct VersionSet {
 
 impl VersionSet {
     pub fn new(trust: Arc<Trust>, settings: &OperatorSettings, now: Time) -> Self {
-        let slice_size = trust.geometry().row_count() as usize * ROW_SIZE / settings.data_shards / settings.row_ranges;
+        let slice_size =
+            trust.initial_geometry().row_count() as usize * ROW_SIZE / settings.data_shards / settings.row_ranges;
         let transfer_time = settings.control_interval() * (slice_size / settings.worker_lane_bytes) as u32;
         let rollout_timeout = settings.get_rollout_timeout(trust.link_profile());
         Self {

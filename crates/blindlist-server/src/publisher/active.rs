@@ -73,6 +73,12 @@ impl Publisher {
             unix_seconds: now.unix_seconds.min(self.secret.delegation.get_unverified().not_after),
             popular_sites: self.popular_sites.clone(),
             list_exempt_hashes: self.list_exempt_hashes,
+            store_limits: self
+                .replica
+                .peers()
+                .iter_reports()
+                .map(|(_, store, report)| (store, report.layout_limits))
+                .collect(),
         };
         let preparation = Arc::<Mutex<Option<Preparation>>>::default();
         let (staged_delta_file, max_lane_delta_size) =

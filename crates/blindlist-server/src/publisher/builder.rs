@@ -4,10 +4,11 @@ use std::sync::Arc;
 
 use blindlist_protocol::messages::replication::Ballot;
 use blindlist_protocol::{
-    ByteArray, Delegated, Digest, FilterDigests, Manifest, ManifestExtension, NodeSecret, Trust, VersionId,
+    ByteArray, Delegated, Digest, FilterDigests, LayoutLimits, Manifest, ManifestExtension, NodeId, NodeSecret,
+    TableLayout, Trust, VersionId,
 };
 use blindlist_runtime::Random;
-use blindlist_table::{Delta, Metadata, PopularSites, Seed, Table, TableError, get_max_metadata_size};
+use blindlist_table::{Delta, Geometry, Metadata, PopularSites, Seed, Table, TableError, get_max_metadata_size};
 
 use super::publication::{Edit, Outcome, PublishError, Request, RequestMode};
 use crate::replica::HistoryError;
@@ -37,6 +38,8 @@ pub(super) struct VersionBuilder {
     /// `None` keeps the set of the parent version.
     pub popular_sites: Option<PopularSites>,
     pub list_exempt_hashes: fn(&Metadata) -> Vec<[u8; 32]>,
+    /// The last report of each store.
+    pub store_limits: Vec<(NodeId, LayoutLimits)>,
 }
 
 /// Returns a seed file with a signed first version that has `number` and `contents`, such as a `Vec` of changes.
@@ -61,6 +64,7 @@ pub fn create_seed_file(
         unix_seconds,
         popular_sites: None,
         list_exempt_hashes: |_| Vec::new(),
+        store_limits: Vec::new(),
     };
     let edit = contents.into();
     let request = Request { planner: Box::new(|_, _| Ok(edit)), mode: RequestMode::Write };
@@ -78,7 +82,7 @@ impl VersionBuilder {
         list: &mut Option<List>,
         request: Request,
     ) -> Result<(Outcome, Option<ProposedVersion>), PublishError> {
-        let empty_table = Table::new(self.trust.geometry(), Seed::default());
+        let empty_table = Table::new(self.trust.initial_geometry(), Seed::default());
         let table = list.as_ref().map_or(&empty_table, List::table);
         let parent_metadata = list.as_ref().map(List::get_base_metadata).cloned().unwrap_or_default();
         let edit = (request.planner)(table, &parent_metadata).map_err(PublishError::Rejected)?;
@@ -93,9 +97,14 @@ impl VersionBuilder {
             return Err(PublishError::CorruptMemory);
         }
         let (delta, counts) = table.compute_delta(edit.changes, edit.replace)?;
+        let record_count = table.record_count() + counts.added - counts.removed;
+        let geometry = edit.geometry.unwrap_or(table.geometry());
+        if geometry != table.geometry() {
+            self.check_resize(geometry, record_count)?;
+        }
         let metadata = parent_metadata.apply_changes(&edit.metadata_changes).map_err(HistoryError::from)?;
         let size = metadata.get_encoded_size().max(edit.metadata_changes.len());
-        let max_size = get_max_metadata_size(self.trust.geometry());
+        let max_size = get_max_metadata_size(geometry);
         if size > max_size {
             return Err(PublishError::MetadataTooLarge { size, max_size });
         }
@@ -105,14 +114,23 @@ impl VersionBuilder {
             added: counts.added,
             changed: counts.changed,
             removed: counts.removed,
-            record_count: table.record_count() + counts.added - counts.removed,
+            record_count,
         };
         let proposed = match list {
             _ if !is_write => None,
-            Some(list) => Some(self.stage_successor(list, &delta, metadata, &edit.metadata_changes)?),
-            None => Some(self.stage_first_version(list, empty_table, delta, metadata)?),
+            Some(list) => Some(self.stage_successor(list, &delta, geometry, metadata, &edit.metadata_changes)?),
+            None => Some(self.stage_first_version(list, Table::new(geometry, Seed::default()), delta, metadata)?),
         };
         Ok((outcome, proposed))
+    }
+
+    fn check_resize(&self, geometry: Geometry, record_count: u64) -> Result<(), PublishError> {
+        geometry.check_record_count(record_count)?;
+        let layout = TableLayout { geometry, stripe_count: self.trust.link_profile().stripe_count };
+        self.trust.link_profile().check_layout(layout).map_err(|error| PublishError::Layout(error.to_string()))?;
+        self.store_limits.iter().try_for_each(|(store, limits)| {
+            limits.check_geometry(geometry).map_err(|error| PublishError::Layout(format!("at {store}, {error}")))
+        })
     }
 
     fn stage_first_version(
@@ -139,10 +157,11 @@ impl VersionBuilder {
         &mut self,
         list: &mut List,
         delta: &Delta,
+        geometry: Geometry,
         metadata: Metadata,
         metadata_changes: &[u8],
     ) -> Result<ProposedVersion, HistoryError> {
-        let new_sites = self.stage_delta(list, delta, &(self.list_exempt_hashes)(&metadata))?;
+        let new_sites = self.stage_delta(list, delta, geometry, &(self.list_exempt_hashes)(&metadata))?;
         let (popular_sites, payload) = (&new_sites.map(|sites| sites.encode()).unwrap_or_default(), delta.as_bytes());
         let section = (!metadata.is_empty() || !metadata_changes.is_empty()).then_some(metadata_changes);
         let changes = VersionFile::compute_delta_digest(popular_sites, payload, section);
@@ -165,6 +184,7 @@ impl VersionBuilder {
         &mut self,
         list: &mut List,
         delta: &Delta,
+        geometry: Geometry,
         exempt_hashes: &[[u8; 32]],
     ) -> Result<Option<PopularSites>, HistoryError> {
         let current_sites = list.get_base_prefilter().map(|state| state.popular_sites().clone());
@@ -181,7 +201,9 @@ impl VersionBuilder {
                 sites = extended.unwrap_or(sites);
             }
             let new_sites = current_sites.as_ref().is_some_and(|current| *current != sites).then(|| sites.clone());
-            self.try_seeds(Some(list.table().seed()), |seed| list.stage_delta(delta, seed, new_sites.as_ref()))?;
+            self.try_seeds(Some(list.table().seed()), |seed| {
+                list.stage_delta(delta, geometry, seed, new_sites.as_ref())
+            })?;
             let is_false_match = |hash: &&[u8; 32]| list.has_prefix_collision(hash) && !contains(&sites, hash);
             additions = exempt_hashes.iter().filter(is_false_match).collect();
             if additions.is_empty() || is_full {

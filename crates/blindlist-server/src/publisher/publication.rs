@@ -1,6 +1,6 @@
 //! The requests and results of the publisher's API.
 
-use blindlist_table::{Change, Metadata, Table, TableError};
+use blindlist_table::{Change, Geometry, Metadata, Table, TableError};
 use serde::{Deserialize, Serialize};
 
 use crate::replica::HistoryError;
@@ -27,6 +27,8 @@ pub struct Edit {
     pub metadata_changes: Vec<u8>,
     /// Whether the changes depend on every record, so that the whole table must be intact.
     pub reads_whole_table: bool,
+    /// The geometry to which the table is resized.
+    pub geometry: Option<Geometry>,
 }
 
 impl From<Vec<Change>> for Edit {
@@ -53,6 +55,14 @@ pub struct Request {
     pub planner: Planner,
     /// What becomes of the planner's result.
     pub mode: RequestMode,
+}
+
+impl Request {
+    /// Returns the request for a version with the same list in a table of `geometry`.
+    pub fn new_resize(geometry: Geometry, mode: RequestMode) -> Self {
+        let edit = Edit { geometry: Some(geometry), reads_whole_table: true, ..Edit::default() };
+        Self { planner: Box::new(|_, _| Ok(edit)), mode }
+    }
 }
 
 impl From<Publication> for Request {
@@ -100,6 +110,9 @@ pub enum PublishError {
         /// See [`get_max_metadata_size`](blindlist_table::get_max_metadata_size).
         max_size: usize,
     },
+    /// The link profile or a store does not allow the new geometry.
+    #[error("the resize is refused: {0}")]
+    Layout(String),
     /// The version cannot be built for another reason.
     #[error("cannot build the version: {0}")]
     Build(#[from] HistoryError),

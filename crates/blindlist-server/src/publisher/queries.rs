@@ -20,7 +20,8 @@ impl Publisher {
 
     /// The list must have every version that is known to be saved.
     pub(super) fn start_queries(&mut self) {
-        let (has_saved_version, geometry) = (self.replica.get_saved_number() > 0, self.replica.trust().geometry());
+        let (has_saved_version, geometry) =
+            (self.replica.get_saved_number() > 0, self.replica.trust().initial_geometry());
         for query in self.queries.drain(..) {
             self.replica.spawn_list_job(move |list| match list.as_ref().filter(|_| has_saved_version) {
                 Some(list) => query(list.table(), list.get_staged_change(), list.get_base_metadata()),

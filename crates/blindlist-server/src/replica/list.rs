@@ -10,7 +10,7 @@ use blindlist_protocol::{
     is_successor_number,
 };
 use blindlist_table::{
-    Applied, Delta, METADATA_SHARD_COUNT, Metadata, PopularSites, PrefilterApplied, PrefilterState, ROW_SIZE,
+    Applied, Delta, Geometry, METADATA_SHARD_COUNT, Metadata, PopularSites, PrefilterApplied, PrefilterState, ROW_SIZE,
     SUBTABLE_COUNT, Seed, Table, TableDiff,
 };
 
@@ -64,6 +64,8 @@ pub(crate) struct ListSummary {
     pub staged_row_count: Option<usize>,
     /// The share of the table's bytes that are not zero, in a sample.
     pub density: f64,
+    /// The geometry of the newest version, staged or saved.
+    pub geometry: Option<Geometry>,
 }
 
 pub(crate) struct List {
@@ -122,7 +124,7 @@ impl List {
 
     /// Rebuilds the table and the prefilter of a snapshot file, and checks them against its manifest.
     pub fn from_snapshot(trust: &Trust, file: &VersionFile<'_>) -> Result<Self, HistoryError> {
-        let table = Table::decode_snapshot(trust.geometry(), file.payload)?;
+        let table = Table::decode_snapshot(trust.get_layout(file.manifest()).geometry, file.payload)?;
         let prefilter = build_prefilter(trust, &table, &decode_popular_sites(file)?.unwrap_or_default())?;
         let list = Self::new(table, prefilter, file.apply_metadata(&Metadata::default())?, file.signed.clone());
         list.check_contents(file.manifest())?;
@@ -147,14 +149,20 @@ impl List {
     }
 
     /// Stages the version of a delta file in place of any other. On error no version is staged.
-    pub fn stage_file(&mut self, file: &VersionFile<'_>) -> Result<(), HistoryError> {
+    pub fn stage_file(&mut self, trust: &Trust, file: &VersionFile<'_>) -> Result<(), HistoryError> {
         self.discard_staged();
         let manifest = file.manifest();
         let parent = self.get_base_id();
         let is_successor = manifest.parent == parent && is_successor_number(parent.number, manifest.number);
         check_field(manifest.number, "parent", is_successor)?;
         let metadata = file.apply_metadata(self.get_base_metadata())?;
-        self.stage_delta(&Delta::decode(file.payload)?, &manifest.seed.0, decode_popular_sites(file)?.as_ref())?;
+        let geometry = trust.get_layout(manifest).geometry;
+        self.stage_delta(
+            &Delta::decode(file.payload)?,
+            geometry,
+            &manifest.seed.0,
+            decode_popular_sites(file)?.as_ref(),
+        )?;
         self.check_contents(manifest).inspect_err(|_| self.discard_staged())?;
         self.set_staged_file(file, metadata);
         Ok(())
@@ -164,10 +172,11 @@ impl List {
     pub fn stage_delta(
         &mut self,
         delta: &Delta,
+        geometry: Geometry,
         seed: &Seed,
         new_popular_sites: Option<&PopularSites>,
     ) -> Result<(), HistoryError> {
-        let table = self.table.apply_delta(delta, seed)?;
+        let table = self.table.apply_delta_with_geometry(delta, geometry, seed)?;
         let applied = self.prefilter.as_mut().map(|state| state.apply_delta(&table, &self.table, new_popular_sites));
         let prefilter = match applied.transpose() {
             Ok(prefilter) => prefilter,
@@ -402,6 +411,6 @@ impl List {
         // Records are placed by a hash, so the first rows are a uniform sample.
         let sample = &self.table.get_rows(0)[..DENSITY_SAMPLE_ROW_COUNT * ROW_SIZE];
         let density = sample.iter().filter(|&&byte| byte != 0).count() as f64 / sample.len() as f64;
-        ListSummary { patch_floor, slice_floor, staged_row_count, density }
+        ListSummary { patch_floor, slice_floor, staged_row_count, density, geometry: Some(self.table.geometry()) }
     }
 }

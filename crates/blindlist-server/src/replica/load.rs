@@ -81,7 +81,7 @@ impl<'a> Loader<'a> {
         let result = self.disk.read_file(&file.to_string()).map_err(HistoryError::from).and_then(|bytes| {
             let contents = VersionFile::decode_version(self.trust, kind, version, &bytes)?;
             match list {
-                Some(list) if kind == FileKind::Delta => list.stage_file(&contents)?,
+                Some(list) if kind == FileKind::Delta => list.stage_file(self.trust, &contents)?,
                 _ => *list = Some(List::from_snapshot(self.trust, &contents)?),
             }
             Ok((contents.signed, bytes.len()))

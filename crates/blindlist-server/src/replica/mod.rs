@@ -35,10 +35,11 @@ use blindlist_protocol::messages::replication::{
     Ballot, Continuity, CreationAges, HistoryObject, Rejection, ReplicaReport, ReplicaSummary,
 };
 use blindlist_protocol::{
-    CertifiedManifest, ConfigError, Delegated, Manifest, NodeConfig, NodeId, NodeSecret, Operator, Receipt,
-    Replication, Role, Trust, VersionId, decode,
+    CertifiedManifest, ConfigError, Delegated, LayoutLimits, Manifest, NodeConfig, NodeId, NodeSecret, Operator,
+    Receipt, Replication, Role, Trust, VersionId, decode,
 };
 use blindlist_runtime::{ExitReason, Now, Task, Time, Transmit};
+use blindlist_table::Geometry;
 
 use self::agreement::{StoredVersions, View};
 use self::archive::Archive;
@@ -127,6 +128,16 @@ impl Replica {
             peers,
             keys,
         })
+    }
+
+    /// Returns the geometry of the newest saved version.
+    pub fn get_saved_geometry(&self) -> Option<Geometry> {
+        Some(self.trust().get_layout(self.history().get_entry(self.get_saved_number())?.manifest()).geometry)
+    }
+
+    /// Returns the tables that a store's operator can serve. A publisher has no limits.
+    pub fn get_layout_limits(&self) -> LayoutLimits {
+        self.config.topology.as_ref().map(|topology| topology.settings.get_layout_limits()).unwrap_or_default()
     }
 
     /// Adopts `secret` and `config`, unless that has a change that needs a restart.
@@ -424,6 +435,7 @@ impl Replica {
             oldest_version,
             is_history_complete: self.archive.is_complete && !is_backfilling,
             is_backfilling,
+            max_records: self.get_saved_geometry().map_or(0, Geometry::max_records),
             record_count: manifest.map_or(0, |manifest| manifest.record_count),
             issue_time: manifest.map(|manifest| manifest.issue_time),
             list_age_seconds: manifest.map(|manifest| now.unix_seconds.saturating_sub(manifest.issue_time)),

@@ -292,14 +292,16 @@ impl Pipeline {
                 return Ok(Some(Staging::new(signed, FileKind::Snapshot, bytes)));
             }
             let Some(list) = list else { return Ok(None) };
-            let result = VersionFile::decode(&trust, FileKind::Delta, &bytes).and_then(|file| list.stage_file(&file));
+            let result =
+                VersionFile::decode(&trust, FileKind::Delta, &bytes).and_then(|file| list.stage_file(&trust, &file));
             result.map_err(|error| StagingError::Mismatch(id, error))?;
             Ok(Some(Staging::new(signed, FileKind::Delta, bytes)))
         });
     }
 
     fn start_snapshot(&mut self, jobs: &Jobs, archive: &Archive) {
-        let max_replay_size = self.trust.geometry().max_records() * RECORD_SIZE as u64 / REPLAY_SIZE_DIVISOR;
+        let max_records = self.summary.geometry.unwrap_or(self.trust.initial_geometry()).max_records();
+        let max_replay_size = max_records * RECORD_SIZE as u64 / REPLAY_SIZE_DIVISOR;
         let is_due = archive.coverage.snapshots.last().is_none_or(|last| {
             last / SNAPSHOT_INTERVAL != self.saved / SNAPSHOT_INTERVAL
                 || archive.coverage.replay_size as u64 >= max_replay_size

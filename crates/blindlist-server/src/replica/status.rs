@@ -38,6 +38,9 @@ pub struct ReplicaStatus {
     pub is_backfilling: bool,
     /// The records of the newest saved version.
     pub record_count: u64,
+    /// The capacity of its table.
+    #[serde(default)]
+    pub max_records: u64,
     /// The Unix time at which the newest saved version was issued.
     pub issue_time: Option<u64>,
     /// The time since the newest saved version was issued, by the wall clocks.

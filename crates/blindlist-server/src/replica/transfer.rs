@@ -160,18 +160,20 @@ pub(crate) struct Transfer {
 impl Transfer {
     /// Returns `None` if `history` lacks a certificate that names one of the versions of `name`.
     pub fn new(trust: &Trust, history: &History, name: HistoryObject, now: Time) -> Option<Self> {
+        // No peer's manifest sets a size limit.
+        let geometry = trust.link_profile().get_max_geometry();
         let file_overhead =
-            PopularSites::MAX_ENCODED_SIZE + CertifiedManifest::MAX_SIZE + get_max_metadata_size(trust.geometry());
+            PopularSites::MAX_ENCODED_SIZE + CertifiedManifest::MAX_SIZE + get_max_metadata_size(geometry);
         let (max_size, versions) = match name {
             HistoryObject::Certificates { .. } => {
                 (HistoryObject::MAX_VERSION_COUNT as usize * CertifiedManifest::MAX_SIZE, Vec::new())
             }
             HistoryObject::Deltas { first, last } => (
-                HistoryObject::DELTA_BATCH_SIZE + get_max_delta_size(trust.geometry()) + file_overhead,
+                HistoryObject::DELTA_BATCH_SIZE + get_max_delta_size(geometry) + file_overhead,
                 list_versions(history, first, last)?,
             ),
             HistoryObject::Jumps { .. } => (HistoryObject::MAX_JUMP_COUNT * CertifiedManifest::MAX_SIZE, Vec::new()),
-            HistoryObject::Snapshot(_) => (get_max_snapshot_size(trust.geometry()) + file_overhead, Vec::new()),
+            HistoryObject::Snapshot(_) => (get_max_snapshot_size(geometry) + file_overhead, Vec::new()),
         };
         let download = Download::new(encode(&name), max_size);
         Some(Self { name, sources: 0, versions, download, last_progress: now, verification: None })

@@ -1,18 +1,19 @@
 //! The objects that a store builds for its workers and frontends.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use blindlist_link::Object;
 use blindlist_protocol::messages::ObjectName;
-use blindlist_protocol::{NodeId, OperatorSettings, Role, WorkerAssignment, encode};
+use blindlist_protocol::{NodeId, OperatorSettings, Role, Trust, WorkerAssignment, encode};
 use blindlist_runtime::Time;
-use blindlist_scan::{Coding, SliceSpec, encode_slice, encode_slice_patch, patch_encoded_slice};
+use blindlist_scan::{encode_slice, encode_slice_patch, patch_encoded_slice};
 use blindlist_table::RECORD_SIZE;
 
 use crate::replica::Replica;
 use crate::replica::list::{List, ListSummary};
 use crate::replica::objects::{ObjectCache, create_object};
-use crate::{SliceObject, list_slice_specs};
+use crate::{SliceObject, create_coding, list_slice_specs};
 
 /// Patches and prefilter deltas are small, so several may be queued ahead of the next version.
 const MAX_CONCURRENT_PATCH_BUILDS: usize = 16;
@@ -25,7 +26,7 @@ const COMPRESSION_OVERHEAD: f64 = 0.05;
 type ObjectKey = (ObjectName, usize);
 
 pub(super) struct SliceServer {
-    coding: Coding,
+    settings: OperatorSettings,
     assignment: WorkerAssignment,
     /// Built one at a time, since each reads half of the table.
     slices: ObjectCache<ObjectKey, ()>,
@@ -33,8 +34,13 @@ pub(super) struct SliceServer {
 }
 
 impl SliceServer {
-    pub fn new(coding: Coding, assignment: WorkerAssignment) -> Self {
-        Self { coding, assignment, slices: ObjectCache::new(1), patches: ObjectCache::new(MAX_CONCURRENT_PATCH_BUILDS) }
+    pub fn new(settings: OperatorSettings) -> Self {
+        Self {
+            assignment: settings.get_assignment(),
+            settings,
+            slices: ObjectCache::new(1),
+            patches: ObjectCache::new(MAX_CONCURRENT_PATCH_BUILDS),
+        }
     }
 
     /// Returns the object `name` for `node` if it is built, and otherwise queues its build.
@@ -63,11 +69,10 @@ impl SliceServer {
     pub fn advance_builds(&mut self, replica: &Replica, now: Time) {
         for cache in [&mut self.patches, &mut self.slices] {
             cache.advance_builds(replica.jobs(), now, |(name, worker_index)| {
-                let specs = list_slice_specs(self.coding, self.assignment, worker_index);
-                let is_pool = self.assignment.is_pool();
+                let (settings, trust) = (self.settings.clone(), Arc::clone(replica.trust()));
                 Some(replica.spawn_list_job(move |list| {
                     list.as_ref()
-                        .and_then(|list| encode_object(list, &specs, name, is_pool))
+                        .and_then(|list| encode_object(list, &trust, &settings, worker_index, name))
                         .map(create_object)
                         .ok_or(())
                 }))
@@ -80,17 +85,21 @@ impl SliceServer {
     }
 
     /// Returns about how long one lane takes for the staged version of `summary`.
-    pub fn estimate_transfer_time(&self, settings: &OperatorSettings, summary: &ListSummary) -> Duration {
-        let slice_size = self.coding.get_slice_spec(0).encoded_size();
+    pub fn estimate_transfer_time(&self, summary: &ListSummary) -> Duration {
+        let settings = &self.settings;
+        let Some(coding) = summary.geometry.and_then(|geometry| create_coding(geometry, settings).ok()) else {
+            return Duration::ZERO;
+        };
+        let slice_size = coding.get_slice_spec(0).encoded_size();
         let size = match (summary.staged_row_count, self.assignment.is_pool()) {
             // A change affects one record of a row. Its index and its Merkle nodes add about half as much.
             (Some(row_count), true) => row_count * RECORD_SIZE * 3 / 2,
             (None, true) => {
-                let table_size = slice_size * self.coding.partition_count();
+                let table_size = slice_size * coding.partition_count();
                 (table_size as f64 * (summary.density + COMPRESSION_OVERHEAD)) as usize
             }
             // Parity does not compress. Indices and Merkle nodes can double the size of its patch.
-            (Some(row_count), false) => 2 * row_count * self.coding.get_width(0),
+            (Some(row_count), false) => 2 * row_count * coding.get_width(0),
             (None, false) => slice_size,
         };
         let object_count =
@@ -100,14 +109,23 @@ impl SliceServer {
     }
 }
 
-fn encode_object(list: &List, specs: &[SliceSpec], name: ObjectName, is_pool: bool) -> Option<Vec<u8>> {
+fn encode_object(
+    list: &List,
+    trust: &Trust,
+    settings: &OperatorSettings,
+    worker_index: usize,
+    name: ObjectName,
+) -> Option<Vec<u8>> {
+    let list_specs =
+        |version| list_slice_specs(trust.get_layout(list.get_manifest(version)?), settings, worker_index).ok();
     match name {
         ObjectName::Slice { version, index } => {
-            let (spec, (table, diffs)) = (specs.get(index)?, list.reconstruct_table(version)?);
+            let (spec, (table, diffs)) =
+                (&list_specs(version)?.into_iter().nth(index)?, list.reconstruct_table(version)?);
             let mut slice = encode_slice(table, spec);
             // Only a pool's worker can verify its slices. The periodic check of the list repairs a fault.
             let first_part = spec.subtable() * spec.coding().geometry().leaf_count() as usize;
-            if !is_pool && !spec.leaves().all(|leaf| table.verify_part(first_part + leaf)) {
+            if !settings.get_assignment().is_pool() && !spec.leaves().all(|leaf| table.verify_part(first_part + leaf)) {
                 return None;
             }
             for diff in diffs {
@@ -116,7 +134,7 @@ fn encode_object(list: &List, specs: &[SliceSpec], name: ObjectName, is_pool: bo
             Some(SliceObject::encode_uncompressed(list.get_manifest(version)?, [slice]))
         }
         ObjectName::SlicePatches { base, target } => {
-            let diffs = list.get_diffs(base, target)?;
+            let (diffs, specs) = (list.get_diffs(base, target)?, list_specs(target)?);
             let patches = diffs.iter().flat_map(|diff| specs.iter().map(|spec| encode_slice_patch(diff, spec)));
             Some(SliceObject::encode_uncompressed(list.get_manifest(target)?, patches))
         }

@@ -40,6 +40,12 @@ struct Replacement {
     version: VersionId,
 }
 
+/// Returns false if the staged version resizes the table beyond what the operator's configuration allows.
+fn is_within_limits(replica: &Replica) -> bool {
+    let new_geometry = replica.summary().geometry.filter(|&geometry| Some(geometry) != replica.get_saved_geometry());
+    new_geometry.is_none_or(|geometry| replica.get_layout_limits().check_geometry(geometry).is_ok())
+}
+
 pub(super) struct StagingTracker {
     start_time: Time,
     wait: Option<Wait>,
@@ -90,8 +96,11 @@ impl StagingTracker {
         let get_ancestor =
             |age: u64| Some(replica.history().iter_ancestors(replica.get_saved_number()).nth(age as usize)?.id);
         let (Some(staged), Some(parent)) = (staged, get_ancestor(0)) else { return true };
+        if !is_within_limits(replica) {
+            return false;
+        }
         let wait = self.wait.get_or_insert_with(|| {
-            let transfer_time = slices.estimate_transfer_time(&cells.settings, replica.summary());
+            let transfer_time = slices.estimate_transfer_time(replica.summary());
             let deadline = now.time + MIN_STAGING_TIMEOUT + transfer_time * STAGING_TIMEOUT_FACTOR;
             self.rollout_deadline = self.rollout_deadline.max(deadline);
             let is_large = transfer_time > replica.trust().link_profile().freshness() / LARGE_UPDATE_DIVISOR;

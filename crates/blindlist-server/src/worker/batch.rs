@@ -5,6 +5,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
+use blindlist_dpf::get_key_size;
 use blindlist_protocol::SlotFormat;
 use blindlist_protocol::messages::batch::SlotAddress;
 use blindlist_runtime::Time;
@@ -41,16 +42,15 @@ pub(super) struct Query {
 pub(super) struct ScanContext {
     pub scanner: Scanner,
     pub format: SlotFormat,
+    /// The slices of the largest table. Those of any other have the same sub-tables.
     pub specs: Vec<SliceSpec>,
 }
 
 impl ScanContext {
     /// Returns where the answer from the slice of `spec` belongs: several slices form a share, and one is the answer.
     fn get_answer_range(&self, spec: SliceSpec) -> Range<usize> {
-        match self.specs.len() {
-            1 => 0..spec.coding().slice_answer_size(),
-            _ => self.format.get_share_range(spec.subtable()),
-        }
+        let start = if self.specs.len() == 1 { 0 } else { self.format.get_share_range(spec.subtable()).start };
+        start..start + spec.coding().slice_answer_size()
     }
 }
 
@@ -95,11 +95,14 @@ impl Batch {
     pub fn scan_next_slice(&mut self, context: &ScanContext) -> Vec<Answer> {
         let (slice_index, specs) = (self.next_slice_index, &context.specs);
         self.next_slice_index = (slice_index + 1) % specs.len();
-        let (key_size, range) = (context.format.get_subtable_key_size(), context.get_answer_range(specs[slice_index]));
-        let key_start = (specs[slice_index].subtable() - specs[0].subtable()) * key_size;
+        let key_index = specs[slice_index].subtable() - specs[0].subtable();
         // The versions of one table become adjacent, and so share a pass.
         self.runs.sort_by_key(|run| run.version.id);
         let runs = self.runs.iter_mut().map(|VersionRun { version, queries, key_buffer }| {
+            let spec = version.table.format.specs[slice_index];
+            let (key_size, range) =
+                (get_key_size(spec.coding().geometry().row_count()), context.get_answer_range(spec));
+            let key_start = key_index * key_size;
             key_buffer.clear();
             queries.iter().for_each(|(query, _)| key_buffer.extend_from_slice(&query.keys[key_start..][..key_size]));
             let answers = queries.iter_mut().map(|(query, _)| &mut query.answer.bytes[range.clone()]).collect();

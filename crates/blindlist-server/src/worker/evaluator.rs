@@ -5,6 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
+use blindlist_dpf::get_key_size;
 use blindlist_protocol::messages::batch::{BatchLayout, KeyHeader};
 use blindlist_protocol::{ConfigError, LinkProfile, OperatorSettings, SlotFormat};
 use blindlist_runtime::{Executor, Time};
@@ -35,7 +36,6 @@ pub struct EvaluatorCounters {
 pub(super) struct Evaluator {
     job: Arc<ScanJob>,
     format: SlotFormat,
-    geometry: blindlist_table::Geometry,
     subtables: Range<usize>,
     layout: BatchLayout,
     /// The queries that have not been handed to the job.
@@ -68,7 +68,6 @@ impl Evaluator {
         let format = link_profile.get_slot_format();
         Ok(Self {
             format,
-            geometry: specs[0].coding().geometry(),
             subtables: specs[0].subtable()..specs[specs.len() - 1].subtable() + 1,
             layout,
             arrivals: Vec::new(),
@@ -115,10 +114,11 @@ impl Evaluator {
         }
         self.seen_tags[0].insert(address.owner_tag, address.key_tag);
         let deadline = now + Duration::from_millis(header.timeout_ms.get().into());
-        let key_size = self.format.get_subtable_key_size();
+        let geometry = version.table.format.get_geometry();
+        let key_size = get_key_size(geometry.row_count());
         let mut subtable_keys = vec![0; self.subtables.len() * key_size];
         for (subtable, key) in self.subtables.clone().zip(subtable_keys.chunks_mut(key_size)) {
-            self.format.write_subtable_key(&version.prg, self.geometry, keys, subtable, key);
+            self.format.write_subtable_key(&version.prg, geometry, keys, subtable, key);
         }
         let uses_spare_capacity = header.priority == KeyHeader::SPARE_PRIORITY;
         let destination = Destination { group_index, address, deadline, uses_spare_capacity };

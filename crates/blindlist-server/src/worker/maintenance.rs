@@ -8,8 +8,9 @@ use blindlist_protocol::VersionId;
 use blindlist_runtime::{Executor, Task, Time};
 use blindlist_scan::SliceSpec;
 
-use super::table::{Table, TableError, VersionSlices};
+use super::table::{Table, VersionSlices};
 use super::table_files::{StoredTable, TableFiles};
+use super::table_format::TableError;
 
 /// The workers of a cell spread their rebases over this time.
 const REBASE_INTERVAL: Duration = Duration::from_secs(10);
@@ -137,7 +138,7 @@ impl Maintenance {
     }
 
     fn is_save_due(&mut self, now: Time, table: &Table) -> bool {
-        let slice_size: usize = self.files.format.specs.iter().map(SliceSpec::encoded_size).sum();
+        let slice_size: usize = table.format.specs.iter().map(SliceSpec::encoded_size).sum();
         let is_current = self.stored.is_some_and(|stored| {
             stored.version == table.get_base().id
                 && stored.patch_file_count as f64 <= MIN_PATCH_FILE_LIMIT * (1.0 + self.position)
@@ -179,29 +180,36 @@ impl Maintenance {
     }
 
     fn spawn_scrub(&mut self, now: Time, held: &[Arc<VersionSlices>]) -> Option<Task<Result<FileChange, Corruption>>> {
-        let format = &self.files.format;
         if now < self.scrub_time {
             return None;
         }
-        let leaves =
-            format.specs.iter().enumerate().flat_map(|(index, spec)| spec.leaves().map(move |leaf| (index, leaf)));
-        let total_count: usize = format.specs.iter().map(|spec| spec.leaves().len()).sum();
+        // The cursor counts the leaves of the largest table, and wraps around in a smaller one.
+        let tables = list_tables(held);
+        let total_count = tables.iter().map(|table| list_leaves(table).count()).max()?;
         let interval = SCRUB_PERIOD / total_count as u32;
         let backlog = now - self.scrub_time;
         self.scrub_time += backlog.saturating_sub(MAX_SCRUB_BACKLOG);
         let count = backlog.min(MAX_SCRUB_BACKLOG).div_duration_f64(interval) as usize + 1;
-        let leaves: Vec<_> = leaves.skip(self.scrub_cursor).take(count).collect();
-        self.scrub_time += interval * leaves.len() as u32;
-        self.scrub_cursor = (self.scrub_cursor + leaves.len()) % total_count;
-        let tables = list_tables(held);
+        let (start, count) = (self.scrub_cursor % total_count, count.min(total_count));
+        self.scrub_time += interval * count as u32;
+        self.scrub_cursor = start + count;
         Some(Task::spawn(&*self.executor, move || {
             for table in tables {
-                let result = leaves.iter().try_for_each(|&(index, leaf)| table.verify_leaves(index, leaf..leaf + 1));
+                let result = list_leaves(&table)
+                    .cycle()
+                    .skip(start)
+                    .take(count)
+                    .try_for_each(|(index, leaf)| table.verify_leaves(index, leaf..leaf + 1));
                 result.map_err(|error| Corruption { table, error })?;
             }
             Ok(FileChange::None)
         }))
     }
+}
+
+/// Returns each leaf of `table` with the index of its slice.
+fn list_leaves(table: &Table) -> impl Iterator<Item = (usize, usize)> + Clone {
+    table.format.specs.iter().enumerate().flat_map(|(index, spec)| spec.leaves().map(move |leaf| (index, leaf)))
 }
 
 /// Returns the distinct tables of `versions`, in the order of their first version.

@@ -13,9 +13,11 @@ mod scan_job;
 mod slices;
 mod table;
 mod table_files;
+mod table_format;
 mod verification;
 
 use std::net::SocketAddr;
+use std::sync::Arc;
 use std::time::Duration;
 
 use blindlist_link::{FRAME_LANE_CHUNK, LinkCounters};
@@ -33,13 +35,13 @@ use zerocopy::FromBytes;
 use self::evaluator::Evaluator;
 pub use self::evaluator::EvaluatorCounters;
 use self::slices::SliceSet;
-use self::table::TableFormat;
 use self::table_files::TableFiles;
+use self::table_format::TableFormats;
 use crate::keys::{KeyStatus, NodeKeys};
 use crate::operator_links::{MAX_SILENT_TICKS, OperatorLinks};
 use crate::peer_errors::MalformedFrame;
 use crate::peer_traffic::{PeerTraffic, list_peer_traffic};
-use crate::{Resources, StartError, create_coding, list_slice_specs};
+use crate::{Resources, StartError, create_batch_layout};
 
 /// How a worker scans.
 pub struct WorkerOptions {
@@ -108,13 +110,11 @@ impl Worker {
         let link_profile = trust.link_profile();
         let settings = &config.get_topology()?.settings;
         let (_, worker_index) = config.get_cell()?;
-        let coding = create_coding(trust.geometry(), settings)?;
         let control_shape = ControlShapes::new(settings)?.worker_to_store;
-        let layout = BatchLayout::new(link_profile, settings, coding.slice_answer_size())?;
-        let specs = list_slice_specs(coding, settings.get_assignment(), worker_index);
-        let has_whole_rows = settings.get_assignment().is_pool();
-        let format = TableFormat { backend: options.backend, specs: specs.clone(), has_whole_rows };
-        let files = TableFiles::new(resources.disk, &config.trust, settings, worker_index, format);
+        let layout = create_batch_layout(link_profile, settings)?;
+        let formats = TableFormats::new(options.backend, Arc::clone(&trust), settings, worker_index)?;
+        let specs = formats.max_format.specs.clone();
+        let files = TableFiles::new(resources.disk, &config.trust, settings, worker_index, formats);
         Ok(Self {
             keys,
             links: OperatorLinks::new(

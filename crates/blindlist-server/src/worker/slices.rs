@@ -14,8 +14,9 @@ use blindlist_scan::{Slice, SliceSpec};
 use super::assignments::Assignments;
 use super::held_versions::{HeldVersions, drop_in_job};
 use super::maintenance::{Corruption, Maintenance};
-use super::table::{TableError, VersionLabel, VersionSlices};
+use super::table::{VersionLabel, VersionSlices};
 use super::table_files::{LoadResult, TableFiles};
+use super::table_format::TableError;
 use crate::SliceObject;
 
 /// Bounds the size of a download. It is more versions than a store keeps patches for.
@@ -218,7 +219,7 @@ impl SliceSet {
             |&target: &VersionId| self.select_patches(target).is_none() && self.can_download_table(target, assigned);
         let target = missing.into_iter().find(needs_table);
         let is_useful = |partial: &PartialTable, target| {
-            let is_last_slice = partial.slices.len() + 1 == self.maintenance.files.format.specs.len();
+            let is_last_slice = partial.slices.len() + 1 == self.maintenance.files.formats.count_slices();
             (partial.version == target || self.assignments.has_patches(partial.version, target))
                 && (self.assignments.has_slices(partial.version) || is_last_slice && !is_slice_stalled)
         };
@@ -242,7 +243,7 @@ impl SliceSet {
     }
 
     fn set_target(&mut self, now: Time, is_patch: bool, name: Option<ObjectName>) {
-        let specs = &self.maintenance.files.format.specs;
+        let specs = &self.maintenance.files.formats.max_format.specs;
         let max_size = MAX_PATCH_COUNT * specs.iter().map(SliceSpec::max_patch_size).sum::<usize>();
         let transfer = if is_patch { &mut self.patch_transfer } else { &mut self.slice_transfer };
         if transfer.fetcher.get_name() != name {
@@ -266,10 +267,10 @@ impl SliceSet {
                 })
             }),
             ObjectName::Slice { version, index } => {
-                let format = self.maintenance.files.format.clone();
+                let formats = self.maintenance.files.formats.clone();
                 Some(Task::spawn(&*self.executor, move || {
                     let result = build_from_object(object, version, |object| {
-                        let slice = format.read_slice(index, &object)?;
+                        let slice = formats.read_slice(index, &object)?;
                         Ok(BuildResult::Slice(Box::new(VersionLabel::new(object.manifest)), Box::new(slice)))
                     });
                     result.unwrap_or_else(|error| BuildResult::Invalid(name, error))
@@ -317,11 +318,15 @@ impl SliceSet {
 
     fn add_slice(&mut self, label: VersionLabel, slice: Slice) {
         self.slice_transfer.fetcher.set_target(None);
-        let format = &self.maintenance.files.format;
+        let formats = &self.maintenance.files.formats;
         let partial = self.partial.as_mut().expect("the partial table is not replaced while its slice is built");
         partial.slices.push(slice);
-        if let Some(complete) = self.partial.take_if(|partial| partial.slices.len() == format.specs.len()) {
-            self.held.insert_version(VersionSlices::create_table(format.clone(), label, complete.slices));
+        if let Some(complete) = self.partial.take_if(|partial| partial.slices.len() == formats.count_slices()) {
+            self.held.insert_version(VersionSlices::create_table(
+                formats.describe_slices(&complete.slices),
+                label,
+                complete.slices,
+            ));
         }
     }
 

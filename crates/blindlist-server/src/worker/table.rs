@@ -2,71 +2,19 @@
 //!
 //! The scan job only reads a [`Table`]. Everything else runs in jobs of one executor, so nothing races a rebase.
 
-use std::io;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, RwLock, RwLockReadGuard, Weak};
 
 use blindlist_dpf::Prg;
 use blindlist_protocol::{Manifest, VersionId};
-use blindlist_scan::{Backend, Overlay, Scanner, Slice, SliceError, SliceSpec, encode_slice_patch};
-use blindlist_table::{Node, TableDiff};
-use lz4_flex::frame::FrameDecoder;
+use blindlist_scan::{Overlay, Scanner, Slice, encode_slice_patch};
+use blindlist_table::TableDiff;
 
+use super::table_format::{TableError, TableFormat};
 use super::verification::{compute_checksums, verify_leaves, verify_patches};
 use crate::slice_object::{SliceObject, decompress_part};
 
 const LOCK_MESSAGE: &str = "a panic in a job aborts the process";
-
-/// Why slices or patches cannot be used.
-#[derive(Debug, thiserror::Error)]
-pub(super) enum TableError {
-    #[error("the object is malformed or belongs to another version")]
-    Malformed,
-    #[error("cannot decompress a patch: {0}")]
-    Decompression(#[from] io::Error),
-    #[error(transparent)]
-    Slice(#[from] SliceError),
-    #[error("slice_index={slice_index} does not match the Merkle root of version {number}")]
-    Mismatch { slice_index: usize, number: u64 },
-    #[error("slice_index={slice_index} does not match its checksums")]
-    Checksum { slice_index: usize },
-}
-
-/// What all tables of one worker have in common.
-#[derive(Clone)]
-pub(super) struct TableFormat {
-    pub backend: Backend,
-    pub specs: Vec<SliceSpec>,
-    /// Only slices of whole rows, as in a pool, can be checked against a Merkle root.
-    pub has_whole_rows: bool,
-}
-
-impl TableFormat {
-    /// Returns the verified slice at `slice_index`, which is the only part of `object`.
-    pub fn read_slice(&self, slice_index: usize, object: &SliceObject<'_>) -> Result<Slice, TableError> {
-        let [part] = object.parts[..] else { return Err(TableError::Malformed) };
-        let slice = Slice::read_encoded(self.backend, self.specs[slice_index], FrameDecoder::new(part))?;
-        self.verify_slice(slice_index, Some(&object.manifest), |root| {
-            verify_leaves(&slice, slice.spec().leaves(), root)
-        })?;
-        Ok(slice)
-    }
-
-    /// Runs `is_valid` with the root that `manifest` has for the slice, if slices of this format can be verified.
-    fn verify_slice(
-        &self,
-        slice_index: usize,
-        manifest: Option<&Manifest>,
-        is_valid: impl FnOnce(&Node) -> bool,
-    ) -> Result<(), TableError> {
-        match manifest.filter(|_| self.has_whole_rows) {
-            Some(manifest) if !is_valid(&manifest.roots[self.specs[slice_index].subtable()].0) => {
-                Err(TableError::Mismatch { slice_index, number: manifest.number })
-            }
-            _ => Ok(()),
-        }
-    }
-}
 
 /// The compressed patches from one version to the next: one for each slice.
 type PatchStep = Arc<[Box<[u8]>]>;

@@ -16,7 +16,8 @@ use blindlist_runtime::Disk;
 use blindlist_scan::{Slice, encode_slice};
 
 use super::owner_file;
-use super::table::{Difference, Table, TableError, TableFormat, VersionLabel, VersionSlices};
+use super::table::{Difference, Table, VersionLabel, VersionSlices};
+use super::table_format::{TableError, TableFormat, TableFormats};
 use crate::SEED_FILE_NAME;
 use crate::replica::seed::read_seed_table;
 use crate::slice_object::{SliceObject, compress_part};
@@ -64,7 +65,7 @@ pub(super) struct TableFiles {
     /// Keys the checksum, so that the file of another list, coding or worker is rejected like a corrupt one.
     scope: Digest,
     anchors: Arc<TrustAnchors>,
-    pub format: TableFormat,
+    pub formats: TableFormats,
 }
 
 fn get_stem(version: VersionId) -> String {
@@ -94,13 +95,17 @@ impl TableFiles {
         anchors: &TrustAnchors,
         settings: &OperatorSettings,
         worker_index: usize,
-        format: TableFormat,
+        formats: TableFormats,
     ) -> Self {
-        let scope = (anchors, settings.data_shards, settings.parity_shards, settings.row_ranges, worker_index);
+        let deployment = (&anchors.roots, &anchors.generation);
+        let scope = (deployment, settings.data_shards, settings.parity_shards, settings.row_ranges, worker_index);
         // Every worker of a pool holds the same slices.
-        let scope =
-            if settings.get_assignment().is_pool() { encode(&(anchors, settings.row_ranges)) } else { encode(&scope) };
-        Self { disk, scope: Digest::compute(&scope), anchors: Arc::new(anchors.clone()), format }
+        let scope = if settings.get_assignment().is_pool() {
+            encode(&(deployment, settings.row_ranges))
+        } else {
+            encode(&scope)
+        };
+        Self { disk, scope: Digest::compute(&scope), anchors: Arc::new(anchors.clone()), formats }
     }
 
     /// Marks the directory as this deployment's.
@@ -116,7 +121,8 @@ impl TableFiles {
             return Ok(());
         };
         tracing::info!(version = manifest.number, "importing the seed file");
-        for (slice_index, spec) in self.format.specs.iter().enumerate() {
+        let format = self.formats.create_format(Some(&manifest)).map_err(io::Error::other)?;
+        for (slice_index, spec) in format.specs.iter().enumerate() {
             let part = compress_part(|writer| writer.write_all(&encode_slice(&table, spec)));
             self.save_slice_part(&manifest, slice_index, &part)?;
         }
@@ -158,7 +164,7 @@ impl TableFiles {
     ) -> io::Result<Option<(Arc<VersionSlices>, StoredTable)>> {
         let mut names = BTreeSet::from_iter(self.disk.list_files()?);
         let Some((mut label, mut slices)) = self.load_base(&names)? else { return Ok(None) };
-        let mut stored = StoredTable::new(label.id);
+        let (format, mut stored) = (self.formats.describe_slices(&slices), StoredTable::new(label.id));
         // After a restore from a backup the patches can form a cycle, so each file is used once.
         while let Some(name) = names.take(&get_patch_name(label.id)) {
             let result = self.read_object(&name, |object| {
@@ -166,31 +172,31 @@ impl TableFiles {
             });
             let Ok((difference, next_label)) = result.map_err(|error| *patch_error = Some(error)) else { break };
             for (slice_index, slice) in slices.iter_mut().enumerate() {
-                let result =
-                    difference.with_patches(&self.format, slice_index, |patches| Ok(slice.apply_patches(patches)?));
+                let result = difference.with_patches(&format, slice_index, |patches| Ok(slice.apply_patches(patches)?));
                 result.map_err(io::Error::other)?;
             }
             (stored, label) = (stored.add_patch_file(next_label.id, &difference.list_parts()), next_label);
         }
-        let version = VersionSlices::create_table(self.format.clone(), label, slices);
+        let version = VersionSlices::create_table(format, label, slices);
         version.table.verify_all_leaves().map_err(io::Error::other)?;
         Ok(Some((version, stored)))
     }
 
     fn load_base(&self, names: &BTreeSet<String>) -> io::Result<Option<(VersionLabel, Vec<Slice>)>> {
-        let (backend, specs) = (self.format.backend, &self.format.specs);
-        let is_complete = |stem: &&str| (0..specs.len()).all(|index| names.contains(&get_slice_name(stem, index)));
+        let slice_count = self.formats.count_slices();
+        let is_complete = |stem: &&str| (0..slice_count).all(|index| names.contains(&get_slice_name(stem, index)));
         if let Some(stem) = names.iter().filter_map(|name| name.strip_suffix(".slice0")).rfind(is_complete) {
             let load_slice = |slice_index| {
                 self.read_object(&get_slice_name(stem, slice_index), |object| {
-                    Ok((self.format.read_slice(slice_index, &object)?, object.manifest))
+                    Ok((self.formats.read_slice(slice_index, &object)?, object.manifest))
                 })
             };
             let (slices, mut manifests): (Vec<_>, Vec<_>) =
-                (0..specs.len()).map(load_slice).collect::<io::Result<_>>()?;
+                (0..slice_count).map(load_slice).collect::<io::Result<_>>()?;
             return Ok(Some((VersionLabel::new(manifests.swap_remove(0)), slices)));
         }
         let load_format_1 = |id, body: &[u8]| {
+            let TableFormat { backend, specs, .. } = self.formats.create_format(None)?;
             let [spec] = specs[..] else { return Err(TableError::Malformed) };
             Ok((VersionLabel { id, manifest: None }, vec![Slice::load(backend, spec, body)?]))
         };
@@ -206,7 +212,11 @@ impl TableFiles {
             let _ = self.remove_files(is_new_base);
             return Err(error);
         }
-        if slice_index + 1 < self.format.specs.len() { Ok(()) } else { self.remove_files(|name| !is_new_base(name)) }
+        if slice_index + 1 < self.formats.count_slices() {
+            Ok(())
+        } else {
+            self.remove_files(|name| !is_new_base(name))
+        }
     }
 
     /// Removes the selected ones among the files that this type writes.

@@ -9,7 +9,7 @@ use blindlist_protocol::messages::batch::{BatchLayout, KeyHeader, SlotAddress};
 use blindlist_protocol::messages::control::{ControlShapes, SliceAssignment, WorkerStatus};
 use blindlist_protocol::{ConfigError, NodeConfig, NodeId, NodeSecret, Role, STORE_COUNT, Trust, VersionId};
 use blindlist_runtime::{Node, Now, Random, SocketIndex, Time, Transmit};
-use blindlist_server::create_coding;
+use blindlist_server::create_batch_layout;
 use zerocopy::FromBytes;
 
 /// The node of [`HostFault::WrongAnswers`](crate::HostFault::WrongAnswers).
@@ -37,11 +37,7 @@ impl FaultyWorker {
         let trust = Trust::new(&config.trust)?;
         let (operator, topology, (cell, _)) = (config.get_operator()?, config.get_topology()?, config.get_cell()?);
         let settings = &topology.settings;
-        let layout = BatchLayout::new(
-            trust.link_profile(),
-            settings,
-            create_coding(trust.geometry(), settings)?.slice_answer_size(),
-        )?;
+        let layout = create_batch_layout(trust.link_profile(), settings)?;
         let control = (Role::Store, ControlShapes::new(settings)?.worker_to_store, settings.control_interval());
         let batch = (Role::Frontend, layout.answer_shape, settings.batch_interval());
         let stores = topology.stores.into_iter().enumerate().map(|(index, address)| (control, index, address));

@@ -11,8 +11,8 @@ use blindlist_protocol::messages::control::*;
 use blindlist_protocol::messages::{Message, ObjectName};
 use blindlist_protocol::*;
 use blindlist_runtime::{Node, Now, Random, SeededRandom, SocketIndex, Time, Transmit};
-use blindlist_scan::{Coding, SliceSpec, encode_slice, encode_slice_patch};
-use blindlist_server::{SliceObject, create_coding, list_slice_specs};
+use blindlist_scan::{SliceSpec, encode_slice, encode_slice_patch};
+use blindlist_server::{SliceObject, list_slice_specs};
 use blindlist_table::*;
 
 pub struct Version {
@@ -50,7 +50,8 @@ impl History {
             .get_prefilter_format()
             .unwrap_or(PrefilterFormat { prefix_bits: 40, is_located: false });
         let parent = self.versions.last();
-        let mut table = parent.map_or_else(|| Table::new(trust.geometry(), [0; 32]), |parent| parent.table.clone());
+        let mut table =
+            parent.map_or_else(|| Table::new(trust.initial_geometry(), [0; 32]), |parent| parent.table.clone());
         let (delta, diff, mut filter, mut filter_delta) = apply_changes(format, &mut table, changes, &self.seed);
         if let Some(filter_table) = &mut self.filter_table {
             (_, _, filter, filter_delta) =
@@ -139,7 +140,8 @@ pub struct ScriptedStore {
     history: Rc<RefCell<History>>,
     links: PeerLinks,
     schedule: Schedule,
-    coding: Coding,
+    layout: TableLayout,
+    settings: OperatorSettings,
     assignment: WorkerAssignment,
     validity_ms: u32,
     worker_count: usize,
@@ -177,7 +179,8 @@ impl ScriptedStore {
         Self {
             history,
             schedule: Schedule::new(now.time, interval),
-            coding: create_coding(trust.geometry(), &topology.settings).unwrap(),
+            layout: trust.generation().get_initial_layout().unwrap(),
+            settings: topology.settings.clone(),
             assignment: topology.settings.get_assignment(),
             validity_ms: trust.link_profile().freshness_ms,
             worker_count,
@@ -227,7 +230,8 @@ impl Node for ScriptedStore {
                 peer.lane.write_chunks(writer, |name| {
                     if peer.object.as_ref().is_none_or(|(cached_name, _)| cached_name != name) {
                         let specs =
-                            list_slice_specs(self.coding, self.assignment, index % self.assignment.get_worker_count());
+                            list_slice_specs(self.layout, &self.settings, index % self.assignment.get_worker_count())
+                                .unwrap();
                         let bytes = history.build_object(decode(name).ok()?, &specs, index)?;
                         peer.object = Some((name.to_vec(), Object::new(Arc::new(bytes))));
                     }

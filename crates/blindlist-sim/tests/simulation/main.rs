@@ -10,6 +10,7 @@ mod planted;
 mod pool;
 mod privacy;
 mod provisional_sessions;
+mod resizes;
 mod restores;
 mod seeds;
 mod version_window;

@@ -344,7 +344,7 @@ impl Cluster {
 pub fn create_colliding_upserts(trust: &Trust, manifest: &Manifest) -> Vec<Change> {
     let mut buckets: HashMap<[u32; 2], Vec<u64>> = HashMap::new();
     let collision = (1 << 32..).find_map(|index| {
-        let rows = get_candidate_rows(trust.geometry(), &manifest.seed.0, &compute_hash(index));
+        let rows = get_candidate_rows(trust.initial_geometry(), &manifest.seed.0, &compute_hash(index));
         // A sixteenth of the first rows keeps the map small.
         let bucket = rows[0].is_multiple_of(16).then(|| buckets.entry(rows).or_default())?;
         bucket.push(index);

@@ -68,7 +68,7 @@ fn publisher_withdraws_a_version_that_it_built_from_a_corrupt_table() {
 
 fn remove_changes_to_damaged_rows(cluster: &Cluster, mut changes: Vec<Change>) -> Vec<Change> {
     let seed = cluster.get_manifest(A[0], 1).seed.0;
-    let get_rows = |hash| blindlist_table::get_candidate_rows(cluster.trust.geometry(), &seed, &hash);
+    let get_rows = |hash| blindlist_table::get_candidate_rows(cluster.trust.initial_geometry(), &seed, &hash);
     let damaged_rows = get_rows(compute_hash(7));
     changes.retain(|change| get_rows(change.hash()).iter().zip(damaged_rows).all(|(&row, damaged)| row != damaged));
     changes

@@ -29,7 +29,7 @@ fn add_worker(cluster: &mut Cluster, index: usize) -> HostId {
 }
 
 fn get_slice_spec(cluster: &Cluster, worker_index: usize) -> SliceSpec {
-    let coding = create_coding(cluster.trust.geometry(), &cluster.deployment.borrow().topologies[0].settings);
+    let coding = create_coding(cluster.trust.initial_geometry(), &cluster.deployment.borrow().topologies[0].settings);
     coding.unwrap().get_slice_spec(worker_index)
 }
 

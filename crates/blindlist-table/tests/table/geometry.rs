@@ -53,3 +53,12 @@ fn zero_hash_is_distinct_from_empty_cell() {
     apply_changes(&mut table, vec![Change::Upsert(record.clone())]);
     assert_eq!(look_up_record(&table, &[0; 32]), Some(record));
 }
+
+#[test]
+fn largest_geometry_of_each_depth_has_no_room_for_another_record() {
+    for depth in LEAF_LEVELS..=MAX_DEPTH {
+        let geometry = Geometry::with_depth(depth);
+        assert_eq!(geometry.depth(), depth);
+        assert!(Geometry::new(geometry.max_records() + 1).map_or(true, |larger| larger.depth() > depth));
+    }
+}

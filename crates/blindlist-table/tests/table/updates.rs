@@ -99,3 +99,41 @@ fn undo_out_of_order_panics() {
     let [first, _] = [0..1, 1..2].map(|ids| apply_changes(&mut table, create_upserts(ids)));
     table.undo(first);
 }
+
+#[test]
+fn resize_keeps_every_record_and_is_undone() {
+    let original = build_table(20_000, 15_000);
+    for max_records in [15_000, 19_000, 23_000, 70_000] {
+        let (mut table, geometry) = (original.clone(), Geometry::new(max_records).unwrap());
+        let changes = vec![Change::Delete(create_hash(0)), Change::Upsert(create_record(15_000, 0))];
+        let (delta, _) = table.compute_delta(changes, false).unwrap();
+        let applied = table.apply_delta_with_geometry(&delta, geometry, &SEED).unwrap();
+        assert_eq!((table.geometry(), table.record_count()), (geometry, 15_000));
+        assert_eq!(look_up_record(&table, &create_hash(0)), None);
+        assert!((1..=15_000).all(|id| look_up_record(&table, &create_hash(id)) == Some(create_record(id, 0))));
+        assert_same_table(&Table::decode_snapshot(geometry, &table.encode_snapshot()).unwrap(), &table);
+        table.undo(applied);
+        assert_same_table(&table, &original);
+    }
+}
+
+#[test]
+fn resize_below_the_record_count_changes_nothing() {
+    let original = build_table(20_000, 15_000);
+    let (mut table, (delta, _)) = (original.clone(), original.compute_delta(Vec::new(), false).unwrap());
+    let result = table.apply_delta_with_geometry(&delta, Geometry::new(14_999).unwrap(), &SEED);
+    assert_eq!(result.unwrap_err(), TableError::TooManyRecords { record_count: 15_000, max_records: 14_999 });
+    assert_same_table(&table, &original);
+}
+
+#[test]
+fn doubled_table_keeps_each_record_in_its_subtable() {
+    let mut table = build_table(15_600, 15_600);
+    let list_first_subtable = |table: &Table| {
+        let cells = table.get_rows(0).chunks(RECORD_SIZE).filter(|cell| cell.iter().any(|&byte| byte != 0));
+        cells.map(<[u8]>::to_vec).collect::<std::collections::BTreeSet<_>>()
+    };
+    let (expected, (delta, _)) = (list_first_subtable(&table), table.compute_delta(Vec::new(), false).unwrap());
+    table.apply_delta_with_geometry(&delta, Geometry::new(31_200).unwrap(), &SEED).unwrap();
+    assert!(list_first_subtable(&table) == expected);
+}

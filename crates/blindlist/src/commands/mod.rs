@@ -19,6 +19,7 @@ mod node_reports;
 mod plan;
 mod publish;
 mod publisher_client;
+mod resize;
 mod rolling_restart;
 mod selection;
 mod spec;
@@ -52,6 +53,8 @@ pub enum Command {
     /// Show which feeds list a URL, and resolve faults of the watched feed directory
     #[command(subcommand)]
     Feeds(feeds::Command),
+    /// Change the capacity of the list of a running deployment
+    Resize(resize::Arguments),
     /// List and compare the saved versions
     #[command(subcommand)]
     Versions(versions::Command),
@@ -98,6 +101,7 @@ impl Command {
             Self::Rollback(arguments) => publish::run_rollback(arguments),
             Self::Allow(arguments) => allow::run(arguments).map(succeed),
             Self::Feeds(command) => feeds::run(command),
+            Self::Resize(arguments) => resize::run(arguments).map(succeed),
             Self::Versions(command) => versions::run(command).map(succeed),
             Self::Export(arguments) => export::run(arguments),
             Self::Explain(arguments) => explain::run(arguments),

@@ -129,7 +129,7 @@ impl CommonArguments {
 pub fn run(arguments: Arguments) -> Result<ExitCode> {
     let client = arguments.common.write.publisher.find_publisher()?;
     let mode = if arguments.update { ImportMode::Update } else { ImportMode::Replace };
-    let mut options = arguments.import.create_options(mode, client.trust.generation().max_records);
+    let mut options = arguments.import.create_options(mode, client.read_table_size()?.max_records);
     options.allow_empty = arguments.allow_empty;
     let import = import_with_progress(&arguments.files, &options)?;
     let mut files = arguments.import.describe_endings(&import);

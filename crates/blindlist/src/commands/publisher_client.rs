@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use blindlist_api::ApiError;
-use blindlist_api::publisher_api::{Command, PublishReport, send_command};
+use blindlist_api::publisher_api::{Command, PublishReport, TableSize, send_command};
 use blindlist_deploy::config::{NodeFile, read_toml};
 use blindlist_protocol::{Trust, TrustAnchors};
 use serde::Serialize;
@@ -104,6 +104,10 @@ impl WriteArguments {
 }
 
 impl PublisherClient {
+    pub fn read_table_size(&self) -> Result<TableSize> {
+        Ok(send_command(&self.socket, &Command::GetTableSize, self.timeout)?)
+    }
+
     /// Calls `send` with progress messages, and waits until a cluster's agent uses the new version.
     pub fn write_version<T>(
         &self,

@@ -85,7 +85,7 @@ pub fn run_merge_load(options: MergeOptions) -> Result<ExitCode> {
 /// Refuses a local cluster that cannot start here. A scan that is too slow only refuses lookups, so it is a warning.
 fn check_machine(spec: &DeploymentSpec) -> Result<()> {
     let DeploymentSpec { generation, settings, cell_count, .. } = spec;
-    check_memory(spec)?;
+    check_memory(spec, generation.max_records)?;
     check_link_cpus(spec, count_cpus())?;
     let worker_count = 2 * cell_count * settings.get_worker_count();
     if let Some(shortfall) = find_scan_shortfall(generation, settings, Backend::detect(), worker_count, count_cpus())? {

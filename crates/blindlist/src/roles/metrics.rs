@@ -13,7 +13,6 @@ const RESPONSIVE_STORES_HELP: &str = "The operator's stores that were heard with
 pub(super) fn add_server_metrics(metrics: &mut Metrics, report: &ServerReport) {
     let list_age = report.role.get_issue_time().map(|time| read_clock().unix_seconds as f64 - time as f64);
     metrics.add_gauge("generation", "The configuration generation").set_count(report.generation);
-    metrics.add_gauge("max_records", "The capacity of the generation's table").set_count(report.max_records);
     metrics.add_gauge("delegation_expiry_timestamp_seconds", "When the node's delegation expires").set_count(report.delegation_not_after);
     metrics.add_gauge("list_age_seconds", "The time since the newest version was issued").set_value(list_age);
     metrics.add_gauge("lane_backlog_bytes", "The bytes that the node's downloads still lack").set_count(report.role.get_lane_backlog_bytes());
@@ -84,6 +83,7 @@ fn add_replica_metrics(metrics: &mut Metrics, status: &ReplicaStatus) {
     add_link_metrics(metrics, &status.links, status.skipped_tick_count);
     add_table_metrics(metrics, status.disk_error_count, status.table_mismatch_count);
     metrics.add_gauge("list_records", "The records of the newest saved version").set_count(status.record_count);
+    metrics.add_gauge("max_records", "The capacity of the newest saved version's table").set_count(status.max_records);
     metrics.add_gauge("loaded_version", "The newest saved version that the data directory held at the start, or 0").set_value(status.loaded_version.map(|number| number as f64));
     metrics.add_gauge("versions_behind", "Saved versions that the node has yet to apply").set_count(status.versions_behind);
     metrics.add_counter("damaged_files", "Files that were missing, unreadable or corrupt").set_count(status.damaged_file_count);

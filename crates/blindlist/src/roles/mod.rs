@@ -156,13 +156,12 @@ impl NodeProcess {
         let create_report = Box::new(move || {
             let (health, snapshot) = read_state();
             let role = create_role_report(snapshot.1.clone());
-            let (generation, max_records) = (generation.number, generation.max_records);
+            let generation = generation.number;
             let KeyStatus { delegation_not_after, statement_serials: key_statement_serials, .. } = snapshot.2;
             (
                 health,
                 ServerReport {
                     generation,
-                    max_records,
                     delegation_not_after,
                     delegation: snapshot.3.clone(),
                     key_statement_serials,

@@ -50,7 +50,8 @@ pub fn run_publisher(arguments: NodeArguments) -> Result<()> {
     }
 
     let (submitter, mut exchange_requests) = Submitter::new(process.loaded.file.clone());
-    let (editor, write_versions) = ListEditor::new(Arc::new(submitter), popular_hosts);
+    let submitter = Arc::new(submitter);
+    let (editor, write_versions) = ListEditor::new(submitter.clone(), popular_hosts);
     spawn_thread("list-editor", write_versions)?;
     let reloaded_editor = editor.clone();
     let between_steps = move |publisher: &mut Publisher| {
@@ -61,7 +62,9 @@ pub fn run_publisher(arguments: NodeArguments) -> Result<()> {
         exchange_requests(publisher);
     };
     let generation = process.trust.generation().clone();
-    let mut options = ImportOptions::new(ImportMode::Replace, generation.max_records);
+    // These limits only bound the memory of an input. The table that it is applied to may be smaller.
+    let max_records = process.trust.link_profile().get_max_geometry().max_records();
+    let mut options = ImportOptions::new(ImportMode::Replace, max_records);
     options.allow_public_suffixes = section.allow_public_suffixes;
     let has_feed_directory = section.feed_directory.is_some();
     let directory =
@@ -75,10 +78,16 @@ pub fn run_publisher(arguments: NodeArguments) -> Result<()> {
         polled_watcher.watch_directory(interval);
     })?;
     // An update may delete every record and add as many.
-    let max_change_count = 2 * generation.max_records;
+    let max_change_count = 2 * max_records;
     let uploads = UploadLimit::new(MAX_UPLOADS);
-    let handler =
-        RequestHandler { uploads, editor, watcher: Arc::clone(&watcher), has_feed_directory, max_change_count };
+    let handler = RequestHandler {
+        uploads,
+        submitter,
+        editor,
+        watcher: Arc::clone(&watcher),
+        has_feed_directory,
+        max_change_count,
+    };
     serve_local_api(&section.api_socket, MAX_CONNECTIONS, move |connection| handler.serve_connection(connection))?;
     process.run(publisher, between_steps, move |status| RoleReport::Publisher { status, sources: watcher.get_report() })
 }

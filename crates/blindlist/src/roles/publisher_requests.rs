@@ -11,21 +11,25 @@ use blindlist_api::publisher_api::{
     read_request,
 };
 use blindlist_runtime::lower_thread_priority;
+use blindlist_server::RequestMode;
 use blindlist_sources::{
     EditContext, Failure, FeedWatcher, ListEditor, ManualMode, ManualOptions, ParentIndex, RollbackState,
     SizeOverrides, SourceError, Sources, Update,
 };
-use blindlist_table::Change;
+use blindlist_table::{Change, Geometry};
 use rustix::event::{PollFd, PollFlags, Timespec};
 use serde_json::{Value, json};
 
 use blindlist_service::{LocalConnection, UploadLimit};
+
+use super::submitter::Submitter;
 
 const READ_TIMEOUT: Duration = Duration::from_secs(60);
 
 pub(super) struct RequestHandler {
     pub uploads: UploadLimit,
     pub editor: ListEditor,
+    pub submitter: Arc<Submitter>,
     pub watcher: Arc<FeedWatcher>,
     pub has_feed_directory: bool,
     pub max_change_count: u64,
@@ -116,6 +120,12 @@ impl RequestHandler {
                 let overrides = select_overrides(accept_size == Some(true), size_overrides);
                 json!(self.watcher.reset_list(create_context(dry_run), overrides)?)
             }
+            Command::Resize { max_records, dry_run } => {
+                let geometry = Geometry::new(max_records).map_err(|error| Failure::Refused(error.to_string()))?;
+                let mode = if dry_run { RequestMode::DryRun } else { RequestMode::Write };
+                json!(self.submitter.run_request(blindlist_server::Request::new_resize(geometry, mode))?)
+            }
+            Command::GetTableSize => json!(self.submitter.read_table_size()?),
             Command::GetAllowlist => json!(self.editor.query_list(|sources| Ok(sources.list_allowlist()))?),
             Command::GetStatus => {
                 let report = self.watcher.read_report()?;

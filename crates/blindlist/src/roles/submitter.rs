@@ -1,7 +1,9 @@
 //! The hand-over of requests from the publisher's API and feed threads to its link thread.
 
 use std::mem;
-use std::sync::{Arc, Mutex, OnceLock};
+use std::sync::{Arc, Mutex, OnceLock, mpsc};
+
+use blindlist_api::publisher_api::TableSize;
 
 use blindlist_deploy::config::NodeFile;
 use blindlist_runtime::lock;
@@ -57,6 +59,25 @@ impl Submitter {
         (submitter, exchange_requests)
     }
 
+    /// Returns the version that `request` has saved, or in a dry run the one that it was checked against.
+    pub fn run_request(&self, request: Request) -> Result<u64, Failure> {
+        let slot = ResultSlot::default();
+        self.push_submission(Submission::Request(request, Arc::clone(&slot)));
+        slot.wait().clone()
+    }
+
+    /// Returns the size of the newest table, saved or staged.
+    #[expect(clippy::disallowed_methods, reason = "neither end of the channel is the link thread")]
+    pub fn read_table_size(&self) -> Result<TableSize, Failure> {
+        let (sender, receiver) = mpsc::channel();
+        self.push_submission(Submission::Query(Box::new(move |table, _, _| {
+            // The requester may have left.
+            let _ = sender
+                .send(TableSize { max_records: table.geometry().max_records(), record_count: table.record_count() });
+        })));
+        receiver.recv().map_err(|_| Failure::Unavailable("the publisher has dropped the query".into()))
+    }
+
     fn push_submission(&self, submission: Submission) {
         lock(&self.queue).push(submission);
     }
@@ -68,13 +89,11 @@ impl VersionWriter for Submitter {
         let request = Request {
             planner: Box::new(move |table, metadata| {
                 let Update { changes, metadata_changes, reads_whole_table } = planner(table, metadata)?;
-                Ok(Edit { changes, replace: false, metadata_changes, reads_whole_table })
+                Ok(Edit { changes, replace: false, metadata_changes, reads_whole_table, geometry: None })
             }),
             mode: if dry_run { RequestMode::DryRun } else { RequestMode::Write },
         };
-        let slot = ResultSlot::default();
-        self.push_submission(Submission::Request(request, Arc::clone(&slot)));
-        let version = slot.wait().clone()?;
+        let version = self.run_request(request)?;
         if version > 0
             && let Err(error) = self.node_file.remove_new_list_marker()
         {

@@ -11,6 +11,7 @@ mod lifecycle;
 mod offline;
 mod prefilter;
 mod protection;
+mod resize;
 mod state_directory;
 mod truncated_feeds;
 mod urls;

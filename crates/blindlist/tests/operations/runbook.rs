@@ -48,6 +48,19 @@ fn rolling_upgrade_restarts_every_node_with_renewed_delegations() {
 }
 
 #[test]
+fn resized_list_needs_no_restart_and_stays_within_the_operators_limits() {
+    let rehearsal = Rehearsal::start("");
+    let before = rehearsal.get_process_ids();
+    run_under_load(&rehearsal, "user", true, || drop(rehearsal.run_sections(&["Resize the list"])));
+    assert_eq!(before, rehearsal.get_process_ids());
+    wait_until("the store has the new table", || {
+        serde_json::json!(rehearsal.get_reports("b/g1")["b-store-0"].details)["replica"]["max_records"] == 20_000
+    });
+    let resize = "blindlist resize --config publisher/g1/nodes/publisher-0/config.toml --max-records 20001";
+    rehearsal.run_script(resize).expect_error("max_records is 20001; max_records_limit is 20000");
+}
+
+#[test]
 fn replaced_machine_takes_over_the_redundancy_of_its_predecessor() {
     let rehearsal = Rehearsal::start("");
     let before = rehearsal.get_process_ids();

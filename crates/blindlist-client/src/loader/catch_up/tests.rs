@@ -27,7 +27,8 @@ fn write_history(
         (Arc::new(Trust::new(&deployment.trust).unwrap()), &deployment.secrets[&NodeId::new_publisher(0)]);
     let (format, zero) = (trust.link_profile().get_prefilter_format().unwrap(), Digest::default());
     let state =
-        PrefilterState::from_table(format, &Table::new(trust.geometry(), zero.0), &PopularSites::default()).unwrap();
+        PrefilterState::from_table(format, &Table::new(trust.initial_geometry(), zero.0), &PopularSites::default())
+            .unwrap();
     let first = Manifest {
         deployment: trust.deployment_id(),
         extension: None,

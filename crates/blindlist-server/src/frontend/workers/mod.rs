@@ -15,7 +15,7 @@ use smallvec::SmallVec;
 use self::coded::CodedCell;
 pub(super) use self::health::{Coverage, WorkerHealth};
 use self::pool::Pool;
-use crate::create_coding;
+use crate::{create_batch_layout, create_coding};
 
 /// The keys of one slot on their way to the workers.
 pub(super) struct SlotKeys {
@@ -73,11 +73,12 @@ impl Workers {
         group_index: usize,
         random: Box<dyn Random>,
     ) -> Result<Self, ConfigError> {
-        let (coding, assignment) = (create_coding(trust.geometry(), settings)?, settings.get_assignment());
-        let layout = BatchLayout::new(trust.link_profile(), settings, coding.slice_answer_size())?;
+        let (layout, assignment) = (create_batch_layout(trust.link_profile(), settings)?, settings.get_assignment());
         let dispatcher = if assignment.is_pool() {
             Dispatcher::Pool(Pool::new(trust.link_profile(), settings, layout, ticket_key, group_index, random))
         } else {
+            // The zeros that follow the answers from a smaller table decode to the padding of its share.
+            let coding = create_coding(trust.link_profile().get_max_geometry(), settings)?;
             Dispatcher::Coded(CodedCell::new(coding, trust.link_profile().get_slot_format(), assignment))
         };
         Ok(Self { layout, health: WorkerHealth::new(assignment), dispatcher })

@@ -12,7 +12,8 @@ use blindlist_table::{Change, NodeDiff, ROW_SIZE, Record, RowDiff, TableDiff, Th
 use super::*;
 use crate::worker::slices::SliceSet;
 use crate::worker::table_files::{StoredTable, TableFiles};
-use crate::{create_coding, list_slice_specs};
+use crate::worker::table_format::TableFormats;
+use blindlist_scan::{Backend, SliceSpec};
 
 /// Gives each sub-table five leaves, so that the ranges differ in length and the tree has padding.
 const MAX_RECORDS: u64 = 36_000;
@@ -22,6 +23,7 @@ struct Fixture {
     deployment: Deployment,
     disk: Arc<SimulatedDisk>,
     files: TableFiles,
+    format: TableFormat,
     list: blindlist_table::Table,
     manifest: Manifest,
     random: SeededRandom,
@@ -40,13 +42,9 @@ impl Fixture {
         });
         let deployment = deployment.unwrap();
         let (trust, disk) = (Trust::new(&deployment.trust).unwrap(), Arc::new(SimulatedDisk::default()));
-        let specs = list_slice_specs(
-            create_coding(trust.geometry(), &spec.settings).unwrap(),
-            spec.settings.get_assignment(),
-            0,
-        );
-        let format = TableFormat { backend: Backend::detect(), specs, has_whole_rows: is_pool };
-        let files = TableFiles::new(disk.clone(), &deployment.trust, &spec.settings, 0, format);
+        let formats = TableFormats::new(Backend::detect(), Arc::new(trust.clone()), &spec.settings, 0).unwrap();
+        let format = formats.create_format(None).unwrap();
+        let files = TableFiles::new(disk.clone(), &deployment.trust, &spec.settings, 0, formats);
         let manifest = Manifest {
             deployment: trust.deployment_id(),
             extension: None,
@@ -60,8 +58,8 @@ impl Fixture {
             delta: Digest::default(),
             filter: None,
         };
-        let list = blindlist_table::Table::new(trust.geometry(), [0; 32]);
-        let mut fixture = Self { deployment, disk, files, list, manifest, random };
+        let list = blindlist_table::Table::new(trust.initial_geometry(), [0; 32]);
+        let mut fixture = Self { deployment, disk, files, format, list, manifest, random };
         fixture.publish_version(1000);
         fixture
     }
@@ -80,16 +78,16 @@ impl Fixture {
 
     fn load_slices(&self) -> Vec<Slice> {
         let load = |spec: &SliceSpec| Slice::load(Backend::detect(), *spec, &encode_slice(&self.list, spec)).unwrap();
-        self.files.format.specs.iter().map(load).collect()
+        self.format.specs.iter().map(load).collect()
     }
 
     fn create_table(&self) -> Arc<VersionSlices> {
         let label = VersionLabel::new(self.manifest.clone());
-        VersionSlices::create_table(self.files.format.clone(), label, self.load_slices())
+        VersionSlices::create_table(self.format.clone(), label, self.load_slices())
     }
 
     fn derive_version(&self, parent: &VersionSlices, diff: &TableDiff) -> Result<Arc<VersionSlices>, TableError> {
-        let patches = self.files.format.specs.iter().map(|spec| encode_slice_patch(diff, spec));
+        let patches = self.format.specs.iter().map(|spec| encode_slice_patch(diff, spec));
         parent.derive_version(SliceObject::decode(&SliceObject::encode_uncompressed(&self.manifest, patches)).unwrap())
     }
 
@@ -108,7 +106,7 @@ impl Fixture {
     fn assert_files_hold_list(&self) {
         let (version, _) = self.files.load_table().table.unwrap();
         assert_eq!(version.id, self.manifest.compute_id());
-        for (index, spec) in self.files.format.specs.iter().enumerate() {
+        for (index, spec) in self.format.specs.iter().enumerate() {
             assert!(version.table.read_slice(index).encode() == encode_slice(&self.list, spec), "index={index}");
         }
     }
@@ -144,7 +142,7 @@ fn every_version_stays_exact_while_another_thread_rebases_its_table() {
             copies.push(fixture.load_slices());
             versions[versions.len() / 2].rebase_table().unwrap();
         }
-        let (scanner, coding) = (Scanner::new(1, || ()), fixture.files.format.specs[0].coding());
+        let (scanner, coding) = (Scanner::new(1, || ()), fixture.format.specs[0].coding());
         let mut keys = vec![0; 3 * get_key_size(coding.geometry().row_count())];
         fixture.random.fill_bytes(&mut keys);
         let assert_exact = |slice_index: usize| {
@@ -289,7 +287,7 @@ fn power_loss_at_any_point_of_a_save_leaves_a_complete_table() {
 #[test]
 fn slice_file_of_format_1_loads_and_takes_patches() {
     let mut fixture = Fixture::new(false);
-    let (id, slice) = (fixture.manifest.compute_id(), encode_slice(&fixture.list, &fixture.files.format.specs[0]));
+    let (id, slice) = (fixture.manifest.compute_id(), encode_slice(&fixture.list, &fixture.format.specs[0]));
     let scope = Digest::compute(&encode(&(&fixture.deployment.trust, 2_usize, 1_usize, 1_usize, 0_usize)));
     let checksum: Digest = ByteArray(blake3::keyed_hash(&scope.0, &[&encode(&id)[..], &slice].concat()).into());
     fixture.disk.save_file("slice", &[b"blindlist slice file 1\n", &encode(&(id, checksum)), &slice]).unwrap();

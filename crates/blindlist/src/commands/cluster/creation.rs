@@ -80,7 +80,7 @@ impl CreationArguments {
         let max_records = generation.max_records;
         ensure!(record_count <= max_records, "the list has {record_count} records; max_records is {max_records}");
         if placement.is_none() {
-            check_memory(&spec)?;
+            check_memory(&spec, max_records)?;
             let (backend, worker_count) =
                 (select_backend(self.backend.as_deref())?, 2 * spec.cell_count * settings.get_worker_count());
             if let Some(shortfall) = find_scan_shortfall(generation, settings, backend, worker_count, count_cpus())? {

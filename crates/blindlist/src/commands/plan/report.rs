@@ -6,7 +6,7 @@ use std::fmt;
 use anyhow::Result;
 use blindlist_deploy::Placement;
 use blindlist_protocol::{DeploymentSpec, OperatorSettings, WorkerAssignment};
-use blindlist_server::{create_coding, list_slice_specs};
+use blindlist_server::list_slice_specs;
 use blindlist_table::RECORD_SIZE;
 use serde::Serialize;
 
@@ -62,9 +62,8 @@ pub struct Report {
 impl Report {
     pub fn new(layout: &Layout, mirrors: Option<MirrorLoad>) -> Result<Self> {
         let DeploymentSpec { generation, settings, .. } = &layout.spec;
-        let coding = create_coding(generation.validate()?, settings)?;
         let traffic = &layout.traffic;
-        let slices = list_slice_specs(coding, settings.get_assignment(), 0);
+        let slices = list_slice_specs(generation.get_initial_layout()?, settings, 0)?;
         let slice_size: usize = slices.iter().map(|slice| slice.encoded_size()).sum();
         let worker_lane = compute_byte_rate(settings.worker_lane_bytes, settings.control_interval_ms);
         let cpu_count = (layout.get_machine_count() * layout.hardware.cpu_count) as f64;

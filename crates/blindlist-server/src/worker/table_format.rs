@@ -1,0 +1,113 @@
+//! Which slices a worker holds of a version's table, and how they are read and verified.
+
+use std::io;
+use std::sync::Arc;
+
+use blindlist_protocol::{ConfigError, Manifest, OperatorSettings, TableLayout, Trust};
+use blindlist_scan::{Backend, Slice, SliceError, SliceSpec};
+use blindlist_table::{Geometry, Node};
+use lz4_flex::frame::FrameDecoder;
+
+use super::verification::verify_leaves;
+use crate::list_slice_specs;
+use crate::slice_object::SliceObject;
+
+/// Why slices or patches cannot be used.
+#[derive(Debug, thiserror::Error)]
+pub(super) enum TableError {
+    #[error("the object is malformed or belongs to another version")]
+    Malformed,
+    #[error("the table does not fit the configuration: {0}")]
+    Layout(#[from] ConfigError),
+    #[error("cannot decompress a patch: {0}")]
+    Decompression(#[from] io::Error),
+    #[error(transparent)]
+    Slice(#[from] SliceError),
+    #[error("slice_index={slice_index} does not match the Merkle root of version {number}")]
+    Mismatch { slice_index: usize, number: u64 },
+    #[error("slice_index={slice_index} does not match its checksums")]
+    Checksum { slice_index: usize },
+}
+
+/// Derives the [`TableFormat`] of each version from its manifest.
+#[derive(Clone)]
+pub(super) struct TableFormats {
+    trust: Arc<Trust>,
+    settings: OperatorSettings,
+    worker_index: usize,
+    /// The format of the largest table that the link profile allows. Every table has as many slices.
+    pub max_format: TableFormat,
+}
+
+impl TableFormats {
+    pub fn new(
+        backend: Backend,
+        trust: Arc<Trust>,
+        settings: &OperatorSettings,
+        worker_index: usize,
+    ) -> Result<Self, ConfigError> {
+        let link_profile = trust.link_profile();
+        let layout = TableLayout { geometry: link_profile.get_max_geometry(), stripe_count: link_profile.stripe_count };
+        let specs = list_slice_specs(layout, settings, worker_index)?;
+        let max_format = TableFormat { backend, specs, has_whole_rows: settings.get_assignment().is_pool() };
+        Ok(Self { trust, settings: settings.clone(), worker_index, max_format })
+    }
+
+    pub fn count_slices(&self) -> usize {
+        self.max_format.specs.len()
+    }
+
+    /// Returns the format of the table of `manifest`, or without one that of the deployment's first table.
+    pub fn create_format(&self, manifest: Option<&Manifest>) -> Result<TableFormat, TableError> {
+        let initial_layout = self.trust.generation().get_initial_layout()?;
+        let layout = manifest.map_or(initial_layout, |manifest| self.trust.get_layout(manifest));
+        self.trust.link_profile().check_layout(layout)?;
+        Ok(TableFormat { specs: list_slice_specs(layout, &self.settings, self.worker_index)?, ..self.max_format })
+    }
+
+    /// Returns the verified slice at `slice_index`, which is the only part of `object`.
+    pub fn read_slice(&self, slice_index: usize, object: &SliceObject<'_>) -> Result<Slice, TableError> {
+        let [part] = object.parts[..] else { return Err(TableError::Malformed) };
+        let format = self.create_format(Some(&object.manifest))?;
+        let slice = Slice::read_encoded(format.backend, format.specs[slice_index], FrameDecoder::new(part))?;
+        format.verify_slice(slice_index, Some(&object.manifest), |root| {
+            verify_leaves(&slice, slice.spec().leaves(), root)
+        })?;
+        Ok(slice)
+    }
+
+    /// Returns the format of the table that consists of `slices`.
+    pub fn describe_slices(&self, slices: &[Slice]) -> TableFormat {
+        TableFormat { specs: slices.iter().map(Slice::spec).collect(), ..self.max_format }
+    }
+}
+
+/// The slices of one table.
+#[derive(Clone)]
+pub(super) struct TableFormat {
+    pub backend: Backend,
+    pub specs: Vec<SliceSpec>,
+    /// Only slices of whole rows, as in a pool, can be checked against a Merkle root.
+    pub has_whole_rows: bool,
+}
+
+impl TableFormat {
+    pub fn get_geometry(&self) -> Geometry {
+        self.specs[0].coding().geometry()
+    }
+
+    /// Runs `is_valid` with the root that `manifest` has for the slice, if slices of this format can be verified.
+    pub fn verify_slice(
+        &self,
+        slice_index: usize,
+        manifest: Option<&Manifest>,
+        is_valid: impl FnOnce(&Node) -> bool,
+    ) -> Result<(), TableError> {
+        match manifest.filter(|_| self.has_whole_rows) {
+            Some(manifest) if !is_valid(&manifest.roots[self.specs[slice_index].subtable()].0) => {
+                Err(TableError::Mismatch { slice_index, number: manifest.number })
+            }
+            _ => Ok(()),
+        }
+    }
+}
