@@ -58,6 +58,12 @@ groups:
         labels: {severity: warning, kind: cause}
         annotations:
           summary: "{{ $labels.node }} has replaced another publisher. Check its feeds, and that the mirrors serve its files."
+      - alert: BlindlistHistoryConflict
+        expr: blindlist_history_conflict == 1
+        for: 1m
+        labels: {severity: critical, kind: cause}
+        annotations:
+          summary: "{{ $labels.node }} knows of a saved version that its history lacks, and saves no other. See `status`, and declare a restore."
 
       # Machines
       - alert: BlindlistDiskErrors

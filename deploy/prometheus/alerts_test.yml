@@ -220,6 +220,14 @@ tests:
         exp_samples: [{labels: '{alertname="BlindlistEntriesHeld", instance="failing"}', value: 1}]
   - interval: 1m
     input_series:
+      - {series: 'blindlist_history_conflict{instance="healthy"}', values: 0x30}
+      - {series: 'blindlist_history_conflict{instance="failing"}', values: 0x10 1x20}
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 30m
+        exp_samples: [{labels: '{alertname="BlindlistHistoryConflict", instance="failing"}', value: 1}]
+  - interval: 1m
+    input_series:
       - {series: 'blindlist_table_mismatches_total{instance="healthy"}', values: 0x30}
       - {series: 'blindlist_table_mismatches_total{instance="failing"}', values: 0x10 1x20}
     promql_expr_test:

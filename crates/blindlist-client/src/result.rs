@@ -49,6 +49,9 @@ pub enum Refusal {
     /// `filter_age` is as in [`NoFreshVersion`](Self::NoFreshVersion).
     #[error("{code}: a client without links only compares URLs with its prefilter{}", describe_filter_age(*filter_age), code = self.code())]
     LinksDisabled { filter_age: Option<Duration> },
+    /// Every disk of the deployment was rolled back. Its code is that of [`NoFreshVersion`](Self::NoFreshVersion).
+    #[error("{code}: the served list does not continue the saved version {number}, and no restore is declared", code = self.code())]
+    LostVersion { number: u64 },
     #[error("{code}: an operator admits no more clients", code = self.code())]
     ServiceFull,
     #[error("{code}: the client has stopped", code = self.code())]
@@ -74,7 +77,7 @@ impl Refusal {
             Self::NoResponse => RefusalCode::NoResponse,
             Self::OperatorRefused => RefusalCode::OperatorRefused,
             Self::VerificationFailed => RefusalCode::VerificationFailed,
-            Self::NoFreshVersion { .. } => RefusalCode::NoFreshVersion,
+            Self::NoFreshVersion { .. } | Self::LostVersion { .. } => RefusalCode::NoFreshVersion,
             Self::LinksDisabled { .. } => RefusalCode::LinksDisabled,
             Self::ServiceFull => RefusalCode::ServiceFull,
             Self::Stopped => RefusalCode::Stopped,

@@ -8,12 +8,14 @@ mod newest_version;
 mod placement;
 pub mod reports;
 mod restart;
+mod restore;
 mod saved_versions;
 pub mod site;
 
 pub use newest_version::confirm_newest_version;
 pub use placement::{Host, Placement, matches_pattern};
 pub use restart::RestartChecker;
+pub use restore::{StoredHistory, create_restore_declaration};
 pub use saved_versions::StoreDirectories;
 
 /// Calls `operation` for each of `items` on a thread of its own, so that unresponsive peers cost one timeout in total.

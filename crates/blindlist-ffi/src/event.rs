@@ -107,7 +107,7 @@ impl BlindlistRefusal {
             Refusal::NoResponse => Self::NoResponse,
             Refusal::OperatorRefused => Self::OperatorRefused,
             Refusal::VerificationFailed => Self::VerificationFailed,
-            Refusal::NoFreshVersion { .. } => Self::NoFreshVersion,
+            Refusal::NoFreshVersion { .. } | Refusal::LostVersion { .. } => Self::NoFreshVersion,
             Refusal::ServiceFull => Self::ServiceFull,
             Refusal::Stopped => Self::Stopped,
             Refusal::Cancelled => Self::Cancelled,

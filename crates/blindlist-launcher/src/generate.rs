@@ -156,7 +156,7 @@ fn plan_sites(
 }
 
 fn sign_site(layout: &ClusterLayout, site: &Site, plan: &SitePlan, not_after: u64) -> Result<(), ClusterError> {
-    let key_path = layout.root.join(format!("roots/{}.toml", plan.file.party));
+    let key_path = layout.get_root_key_file(plan.file.party);
     site.create_root_key(plan.file.party, &key_path)?;
     let key = RootKey::read(&key_path)?;
     let nodes: Vec<_> = plan.iter_nodes().map(|(node, _)| node).collect();

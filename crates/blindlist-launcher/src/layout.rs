@@ -116,6 +116,10 @@ impl ClusterLayout {
         self.get_data_directory(name).with_extension("seeded")
     }
 
+    pub fn get_root_key_file(&self, party: blindlist_protocol::Party) -> PathBuf {
+        self.root.join(format!("roots/{party}.toml"))
+    }
+
     pub fn get_cluster_file(&self) -> PathBuf {
         self.root.join("cluster.toml")
     }

@@ -6,8 +6,9 @@ use std::net::SocketAddr;
 use blindlist_runtime::Random;
 
 use crate::{
-    Cell, ClientConfig, ConfigError, DeploymentSpec, Directory, FrontendAddresses, KeyStatement, NodeConfig, NodeId,
-    NodeSecret, Operator, Party, Replication, Role, Roots, SecretKey, Signable, Signed, Topology, TrustAnchors,
+    Cell, ClientConfig, ConfigError, DeploymentSpec, Directory, FrontendAddresses, HistoryCertificate, KeyStatement,
+    NodeConfig, NodeId, NodeSecret, Operator, Party, Replication, RestoreDeclaration, Role, Roots, SecretKey, Signable,
+    Signed, Topology, Trust, TrustAnchors, VersionId,
 };
 
 /// Which of a node's sockets an address is for.
@@ -41,6 +42,13 @@ pub struct Deployment {
 }
 
 impl Deployment {
+    /// Returns the certificate of the history `serial`, which continues from `base`.
+    pub fn sign_restore(&self, trust: &Trust, serial: u16, base: VersionId) -> HistoryCertificate {
+        let declaration = RestoreDeclaration::new(trust, serial, base);
+        let signed = self.root_secrets.each_ref().map(|root| Signed::sign(declaration, root));
+        HistoryCertificate::new(signed).expect("all roots have signed one declaration")
+    }
+
     /// Generates all keys, valid until the Unix time `not_after`, and takes each address from `allocate_address`.
     pub fn generate(
         spec: &DeploymentSpec,

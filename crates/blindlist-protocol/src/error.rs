@@ -12,6 +12,11 @@ pub enum TrustError {
     /// A version's table does not fit the link profile.
     #[error("version {number} cannot be used: {reason}")]
     UnsupportedLayout { number: u64, reason: String },
+    #[error(
+        "the restore of version {base_number} has format {format_version} and serial {serial}; expected format 1, \
+         and a serial whose numbers exceed all earlier ones"
+    )]
+    InvalidRestore { format_version: u8, serial: u16, base_number: u64 },
     #[error("the signature of a {context:?} value is invalid")]
     BadSignature { context: &'static str },
     #[error("{subject} expired at Unix time {not_after}; the time is {unix_seconds}")]

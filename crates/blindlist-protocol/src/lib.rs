@@ -14,6 +14,7 @@ mod endpoint;
 mod error;
 mod filter_files;
 mod generation;
+mod history;
 mod key_statement;
 mod keys;
 mod layout;
@@ -43,6 +44,7 @@ pub use filter_files::{
     RangeEntry, SNAPSHOT_CHUNK_COUNT, ShortVersionId, SnapshotChunks, SnapshotEntry,
 };
 pub use generation::{DeploymentId, Generation};
+pub use history::{HistoryCertificate, HistoryScope, RestoreDeclaration};
 pub use key_statement::{KeyId, KeyStatement, MinKeySerial, NamedVersion, RootRotation, get_key_id};
 pub use keys::{PublicKey, SecretKey};
 pub use layout::{LayoutLimits, TableLayout};
@@ -58,4 +60,4 @@ pub use version::{
     Certificate, CertifiedManifest, Delegated, IssuedVersion, MAX_LISTED_VERSIONS, MAX_LIVE_VERSIONS,
     MIN_LIVE_VERSIONS, Receipt, SavedVersion, VersionId, VersionKey,
 };
-pub use version_number::{MIN_RESTORE_DISTANCE, get_restore_prefix, is_start_number, is_successor_number};
+pub use version_number::{MIN_RESTORE_DISTANCE, get_first_number, is_start_number, is_successor_number};

@@ -10,7 +10,7 @@ use blindlist_table::Geometry;
 use serde::de::{Error as _, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use crate::{ByteArray, DeploymentId, Digest, Signable, TableLayout, VersionId, get_restore_prefix, is_start_number};
+use crate::{ByteArray, DeploymentId, Digest, Signable, TableLayout, VersionId};
 
 const FORMAT_VERSION: u8 = 2;
 
@@ -87,19 +87,38 @@ impl Manifest {
         VersionId { number: self.number, digest: self.compute_digest() }
     }
 
-    /// Returns whether this saved version is a later list than the saved version `other`. The order is total.
+    /// Returns whether this saved version is a later list than the saved version `other`. No clock takes part.
     ///
-    /// The higher number is the later list, across restores and generations, and no clock takes part. Only a restore
-    /// that has used numbers again, as those of earlier releases did, shows in the epoch alone.
+    /// The higher number is the later list. Releases that wrote format 1 could use numbers again, so it precedes format 2.
     pub fn is_newer_than(&self, other: &Self) -> bool {
-        let get_key = |manifest: &Self| (get_restore_prefix(manifest.number), manifest.epoch, manifest.number);
-        get_key(self) > get_key(other)
+        (self.extension.is_some(), self.number) > (other.extension.is_some(), other.number)
+    }
+
+    /// Returns whether `ancestor` can precede this version in one history, judging without the versions in between.
+    pub fn may_descend_from(&self, ancestor: &Self) -> bool {
+        self.is_newer_than(ancestor) && self.epoch >= ancestor.epoch
     }
 
     /// Returns whether this saved version shows that the saved version `other` was lost in a restore from a backup.
     pub fn replaces(&self, other: &Self) -> bool {
-        let is_skipped = is_start_number(self.number) && other.number > self.parent.number;
-        self.is_newer_than(other) && (self.number <= other.number || is_skipped)
+        self.is_newer_than(other) && other.number > self.parent.number
+    }
+
+    /// Returns whether this saved version and the saved version `other` claim one history, which cannot have both.
+    ///
+    /// Only a rollback of every disk that nobody has declared leads to that. Epochs never fall along a history, and the
+    /// publisher that follows a rollback has a new one.
+    pub fn contradicts(&self, other: &Self) -> bool {
+        let (earlier, later) = if self.number <= other.number { (self, other) } else { (other, self) };
+        let is_inconsistent = || match later.number - earlier.number {
+            0 => earlier != later,
+            1 => later.parent != earlier.compute_id(),
+            _ => later.epoch < earlier.epoch,
+        };
+        self.extension.is_some()
+            && other.extension.is_some()
+            && self.get_history_serial() == other.get_history_serial()
+            && is_inconsistent()
     }
 }
 

@@ -223,7 +223,11 @@ impl Trust {
     }
 
     /// Returns the value if a root of `party` signed it that is not retired.
-    fn verify_root_signature<'a, T: Signable>(&self, party: Party, signed: &'a Signed<T>) -> Result<&'a T, TrustError> {
+    pub(crate) fn verify_root_signature<'a, T: Signable>(
+        &self,
+        party: Party,
+        signed: &'a Signed<T>,
+    ) -> Result<&'a T, TrustError> {
         let Some(verified) = self.find_statement(party) else {
             return self.verify_signature(signed, self.roots.get_key(party));
         };

@@ -18,7 +18,7 @@ pub const MAX_LISTED_VERSIONS: usize = 3;
 /// Names one manifest. Two unsaved manifests may share a number; two saved ones never do.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct VersionId {
-    /// The version number, which jumps at a restore. The default value, with number 0, is the parent of the first version.
+    /// The version number. The default value, with number 0, is the parent of the first version.
     pub number: u64,
     /// The manifest's digest.
     pub digest: Digest,

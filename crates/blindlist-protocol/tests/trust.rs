@@ -163,22 +163,62 @@ fn directory_without_its_endpoints_has_the_released_encoding_and_a_valid_signatu
     assert!(trust.verify_directory(Operator::A, &decode(&altered).unwrap(), 0).is_err());
 }
 
+/// Returns a manifest of format 2 that follows `parent`.
+fn create_successor(trust: &Trust, parent: &Manifest, number: u64, epoch: u64, history_serial: u32) -> Manifest {
+    let extension = Some(ManifestExtension { history_serial, ..ManifestExtension::new(trust.initial_geometry()) });
+    Manifest { epoch, parent: parent.compute_id(), extension, ..create_manifest(trust, number) }
+}
+
 #[test]
 fn restored_version_replaces_the_lost_ones_whatever_their_epoch() {
     let (_, trust) = generate_deployment(1);
-    let (backup, lost) = (create_manifest(&trust, 5), create_manifest(&trust, 9));
-    let number = trust.generation().select_restore_number(5, 0, 0);
-    let restored = Manifest { epoch: 1, parent: backup.compute_id(), ..create_manifest(&trust, number) };
-    assert!(restored.is_newer_than(&lost) && restored.replaces(&lost));
+    let backup = create_manifest(&trust, 5);
+    let lost = create_successor(&trust, &backup, 6, u64::MAX, 0);
+    let restored = create_successor(&trust, &backup, get_first_number(128), 1, 128);
+    assert!(restored.is_newer_than(&lost) && restored.replaces(&lost) && !restored.contradicts(&lost));
     assert!(!lost.is_newer_than(&restored) && !lost.replaces(&restored));
     assert!(restored.is_newer_than(&backup) && !restored.replaces(&backup));
 }
 
 #[test]
-fn epoch_orders_histories_that_share_their_numbers() {
+fn format_2_replaces_a_lost_history_of_an_earlier_release_with_higher_numbers() {
     let (_, trust) = generate_deployment(1);
-    let (lost, restored) = (Manifest { epoch: 1, ..create_manifest(&trust, 9) }, create_manifest(&trust, 6));
-    assert!(restored.replaces(&lost) && !lost.is_newer_than(&restored));
+    let (lost, upgraded) = (create_manifest(&trust, 9), create_successor(&trust, &create_manifest(&trust, 5), 6, 1, 0));
+    assert!(upgraded.replaces(&lost) && !lost.is_newer_than(&upgraded) && !upgraded.contradicts(&lost));
+}
+
+#[test]
+fn versions_after_an_undeclared_rollback_contradict_the_lost_ones() {
+    let (_, trust) = generate_deployment(1);
+    let create_chain = |epoch| {
+        let first = create_successor(&trust, &create_manifest(&trust, 1), 2, epoch, 0);
+        let next = |parent: &Manifest| Some(create_successor(&trust, parent, parent.number + 1, epoch, 0));
+        Vec::from_iter(std::iter::successors(Some(first), next).take(4))
+    };
+    let (lost, repeated) = (create_chain(1), create_chain(2));
+    assert!(lost.iter().all(|first| lost.iter().all(|second| !first.contradicts(second))));
+    assert!(repeated.iter().all(|other| other.contradicts(&lost[2]) && lost[2].contradicts(other)));
+}
+
+#[test]
+fn history_certificate_needs_all_three_roots_and_a_serial_above_every_earlier_number() {
+    let (deployment, trust) = generate_deployment(1);
+    let base = create_manifest(&trust, 5);
+    let verify = |serial, signers: [usize; 3]| {
+        let declaration = RestoreDeclaration::new(&trust, serial, base.compute_id());
+        let signed = signers.map(|index| Signed::sign(declaration, &deployment.root_secrets[index]));
+        HistoryCertificate::new(signed).unwrap().verify(&trust)
+    };
+    for signers in [[1, 1, 2], [0, 0, 2], [0, 1, 1]] {
+        assert!(matches!(verify(128, signers), Err(TrustError::BadSignature { .. })), "{signers:?}");
+    }
+    assert!(matches!(verify(127, [0, 1, 2]), Err(TrustError::InvalidRestore { .. })));
+    let (scope, first_number) = (verify(128, [0, 1, 2]).unwrap(), 1 << 47);
+    assert_eq!(scope.get_next_number(base.number), first_number);
+    let lost = create_successor(&trust, &base, 6, 1, 0);
+    assert!(scope.contains(&base) && scope.contains(&create_successor(&trust, &base, first_number, 1, 128)));
+    assert!(!scope.contains(&lost) && !scope.contains(&create_successor(&trust, &lost, first_number, 1, 128)));
+    assert!(!HistoryScope::new_initial(&trust).contains(&create_successor(&trust, &base, first_number, 1, 0)));
 }
 
 #[test]

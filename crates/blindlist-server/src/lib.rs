@@ -29,9 +29,9 @@ pub use publisher::{
     PublisherStatus, Query, Request, RequestMode, create_seed_file,
 };
 pub use replica::{
-    FIRST_START_FILE_NAME, HistoryError, PeerStatus, ReplicaStatus, SEED_FILE_NAME, SavedContents, export_seed_file,
-    list_saved_versions, list_version_files, read_change_counts, read_saved_contents, read_saved_version,
-    verify_seed_file,
+    HistoryConflict, HistoryError, PeerStatus, ReplicaStatus, SEED_FILE_NAME, SavedContents, export_seed_file,
+    list_saved_versions, list_version_files, read_change_counts, read_history_serial, read_saved_contents,
+    read_saved_version, verify_seed_file, write_next_history,
 };
 pub use resources::{Resources, StartError, create_batch_layout, create_coding, list_slice_specs};
 pub use slice_object::{SliceObject, decompress_part};

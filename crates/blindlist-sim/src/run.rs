@@ -6,6 +6,7 @@ use std::sync::Mutex;
 use std::thread;
 use std::time::Duration;
 
+use blindlist_runtime::simulation::draw_duration;
 use blindlist_runtime::{Random, SeededRandom, lock};
 
 use crate::parameters::choose;
@@ -58,6 +59,9 @@ pub fn run_seed(seed: u64) -> Result<Statistics, Violation> {
     }
     if random.next_below(4) == 0 {
         parameters.resize_probability = 0.15;
+    }
+    if schedule == Schedule::Replication && random.next_below(2) == 0 {
+        schedule = Schedule::Restores;
     }
     tracing::info!("{schedule:?} schedule with {parameters:?}");
     let slot_kind = parameters.spec.generation.get_slot_kind();
@@ -113,7 +117,13 @@ fn run_schedule(seed: u64, parameters: Parameters, schedule: Schedule) -> Result
     simulation.set_update_interval(Some(UPDATE_INTERVAL * time_scale));
     let mut scheduler = Scheduler::new(schedule, random.fork());
     let end = simulation.cluster().get_time() + FAULT_PERIOD * time_scale;
+    let restore_gap = Duration::ZERO..=FAULT_PERIOD * time_scale * 2 / 3;
+    let mut restore_time = simulation.cluster().get_time() + draw_duration(&mut random, &restore_gap);
     while simulation.cluster().get_time() < end {
+        if schedule == Schedule::Restores && simulation.cluster().get_time() >= restore_time {
+            scheduler.restore_version(&mut simulation)?;
+            restore_time = simulation.cluster().get_time() + draw_duration(&mut random, &restore_gap);
+        }
         scheduler.update_faults(&mut simulation);
         simulation.run_step()?;
     }

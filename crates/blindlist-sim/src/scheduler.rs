@@ -8,7 +8,7 @@ use blindlist_runtime::simulation::{Crash, HostId, NetworkConditions, draw_durat
 use blindlist_runtime::{Random, Time};
 
 use crate::parameters::choose;
-use crate::{Attack, Cluster, DiskFault, Fault, FaultId, HostFault, Simulation};
+use crate::{Attack, Cluster, DiskFault, Fault, FaultId, HostFault, Simulation, Violation};
 
 /// How long a host must have served before its redundancy is counted on again.
 const SETTLING_TIME: Duration = Duration::from_secs(5);
@@ -27,6 +27,8 @@ pub enum Schedule {
     Unrestricted,
     /// Frequent faults of stores and publishers only, aimed at the steps of a publication.
     Replication,
+    /// Like [`Unrestricted`](Self::Unrestricted), with restores. The disks and mirrors from before them return.
+    Restores,
     /// One operator attacks its clients while other faults occur.
     Malicious,
 }
@@ -74,7 +76,7 @@ impl Scheduler {
             return;
         }
         let max_gap_ms = match self.schedule {
-            Schedule::Tolerated | Schedule::SingleWorker | Schedule::Replication => 1500,
+            Schedule::Tolerated | Schedule::SingleWorker | Schedule::Replication | Schedule::Restores => 1500,
             Schedule::Unrestricted | Schedule::Malicious => choose(&mut *self.random, &[500, 8000]),
         };
         let time_scale = simulation.cluster().parameters().get_time_scale();
@@ -89,6 +91,14 @@ impl Scheduler {
             let end = now + self.draw_time(max_ms);
             self.end_times.insert(simulation.start_fault(fault), end);
         }
+    }
+
+    /// Ends every fault, and restores a random version that the stores hold, if there is one.
+    pub fn restore_version(&mut self, simulation: &mut Simulation) -> Result<(), Violation> {
+        simulation.end_all_faults();
+        self.end_times.clear();
+        let numbers = simulation.list_restorable_numbers();
+        if numbers.is_empty() { Ok(()) } else { simulation.restore_version(choose(&mut *self.random, &numbers)) }
     }
 
     fn draw_time(&mut self, max_ms: u64) -> Duration {
@@ -124,6 +134,13 @@ impl Scheduler {
         match (self.schedule, self.random.next_below(20)) {
             (Schedule::Malicious, 0..10) => {
                 Some(Fault::Attack(self.malicious_operator, choose(&mut *self.random, &Attack::ALL)))
+            }
+            (Schedule::Restores, 13) => Some(Fault::AbandonedMirror)
+                .filter(|_| simulation.injector.has_abandoned_disk(cluster.list_role(Role::Store)[0])),
+            (Schedule::Restores, 14..) => {
+                let mut hosts = self.draw_hosts(cluster);
+                hosts.retain(|&host| simulation.injector.has_abandoned_disk(host));
+                (!hosts.is_empty()).then_some(Fault::Hosts(hosts, HostFault::Crash(Crash::Kill, DiskFault::Abandoned)))
             }
             (Schedule::SingleWorker, _) => self.draw_worker_fault(cluster),
             (Schedule::Tolerated, 0) => {

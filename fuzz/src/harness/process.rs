@@ -12,9 +12,8 @@ use blindlist_table::{Change, Record, ThreatType};
 use blindlist_url::hash_expression;
 
 use super::deployment::{DEPLOYMENT, Subject};
-use super::recording::count_listed_sites;
 
-/// A version of the recorded list has the sites from 1 to [`count_listed_sites`].
+/// A version of the recorded list has the sites from 1 to its number.
 fn get_expression(site: u8) -> String {
     format!("site{site}.test/")
 }
@@ -97,11 +96,7 @@ impl Process {
                 CheckUpdate::Final(CheckResult::NotListed { version }) => (version, false),
                 _ => continue,
             };
-            assert_eq!(
-                is_listed,
-                (1..=count_listed_sites(version)).contains(&site),
-                "site {site} in version {version}"
-            );
+            assert_eq!(is_listed, (1..=version).contains(&site), "site {site} in version {version}");
             client.answer_count += 1;
         }
     }

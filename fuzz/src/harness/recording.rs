@@ -9,7 +9,7 @@ use std::sync::LazyLock;
 use blindlist_protocol::messages::Message;
 use blindlist_protocol::messages::keys::KeyFragmentHeader;
 use blindlist_protocol::messages::replication::ReplicaReport;
-use blindlist_protocol::{MIN_RESTORE_DISTANCE, NodeId, SavedVersion};
+use blindlist_protocol::{NodeId, SavedVersion};
 use blindlist_runtime::simulation::DiskImage;
 use blindlist_server::list_saved_versions;
 
@@ -20,17 +20,12 @@ const MAX_TICK_COUNT: usize = 400;
 /// The ticks in which a client's checks are answered.
 const CHECK_TICKS: usize = 10;
 
-/// Two runs: the first starts with empty disks and publishes version 1, the second restarts and publishes a jump and two successors.
+/// Two runs: the first starts with empty disks and publishes version 1, the second restarts and publishes two successors.
 pub static RECORDING: LazyLock<Recording> = LazyLock::new(|| {
     let mut recording = Recording::default();
     [1..=1, 2..=3].into_iter().for_each(|sites| recording.record_run(sites));
     recording
 });
-
-/// Returns how many sites the recorded version `number` lists. Each version adds one, except the jump.
-pub(super) fn count_listed_sites(number: u64) -> u64 {
-    if number < MIN_RESTORE_DISTANCE { number.min(1) } else { 1 + number % MIN_RESTORE_DISTANCE }
-}
 
 /// What the runs produced.
 #[derive(Default)]
@@ -63,7 +58,7 @@ impl Recording {
             let is_published = (0..MAX_TICK_COUNT).any(|_| {
                 run.run_tick();
                 let number = run.members[&publisher].0.get_newest_version();
-                number.map(count_listed_sites) == Some(site.into())
+                number == Some(site.into())
                     && run.members.values().all(|(harness, _)| harness.get_newest_version() == number)
             });
             assert!(is_published, "site {site} did not reach every process in {MAX_TICK_COUNT} ticks");

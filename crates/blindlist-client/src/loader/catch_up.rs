@@ -4,8 +4,8 @@ use std::cmp::Reverse;
 use std::time::Duration;
 
 use blindlist_protocol::{
-    DeltaEntry, FileId, FilterFile, FilterPointer, MAX_DELTA_SPAN, MAX_LIVE_VERSIONS, MIN_RESTORE_DISTANCE, Manifest,
-    SnapshotChunks, SnapshotEntry, VersionId, get_restore_prefix,
+    DeltaEntry, FileId, FilterFile, FilterPointer, MAX_DELTA_SPAN, MAX_LIVE_VERSIONS, MIN_RESTORE_DISTANCE,
+    SnapshotEntry, VersionId,
 };
 use blindlist_runtime::{Now, Time};
 use blindlist_table::PrefilterDelta;
@@ -175,12 +175,8 @@ impl CatchUp {
         target: u64,
         now: Now,
     ) -> Result<Option<StepPlan>, DownloadError> {
-        // A later issue time under a lower number suggests a restore from a backup. With links the operators show it.
         let is_lost = |filter: &VersionedFilter| {
-            !need.has_links
-                && filter.get_number() > pointer.version.number
-                && (filter.version.manifest().issue_time < pointer.get_issue_time()
-                    || download.shared.trust.is_revoked(filter.version.signer()))
+            !need.has_links && filter.get_number() > pointer.version.number && !is_number_binding(download, filter)
         };
         // An old pointer must not undo the steps at another source.
         let mut reached = self.newest.iter().filter(|_| self.is_pointer_old && !need.has_links).chain(&need.filter);
@@ -274,18 +270,10 @@ fn has_covering_delta(download: &mut Download<'_>, route: &[DeltaEntry], missing
 }
 
 /// Fails if a snapshot of `pointer` would take a client without links back to a history that a restore has abandoned.
-fn check_pointer_order(download: &mut Download<'_>, need: &Need, pointer: &FilterPointer) -> Result<(), DownloadError> {
-    let current = need.filter.as_ref().map(|filter| &filter.version);
-    let Some(current) =
-        current.filter(|version| !need.has_links && !download.shared.trust.is_revoked(version.signer()))
-    else {
-        return Ok(());
-    };
-    let (current_number, number) = (current.id().number, pointer.version.number);
-    let needs_epoch = get_restore_prefix(current_number) == get_restore_prefix(number);
-    // A snapshot also replaces missing deltas, so without the manifest the numbers decide.
-    let newest = needs_epoch.then(|| fetch_newest_manifest(download, pointer)).flatten();
-    if newest.map_or(current_number > number, |newest| current.manifest().is_newer_than(&newest)) {
+fn check_pointer_order(download: &Download<'_>, need: &Need, pointer: &FilterPointer) -> Result<(), DownloadError> {
+    let current = need.filter.as_ref().filter(|filter| !need.has_links && is_number_binding(download, filter));
+    let (current_number, number) = (current.map_or(0, VersionedFilter::get_number), pointer.version.number);
+    if current_number > number {
         let cause =
             format!("{} has version {number} of a history that version {current_number} replaces", download.location);
         return Err(DownloadError::new(DownloadFault::Outdated, cause));
@@ -293,17 +281,10 @@ fn check_pointer_order(download: &mut Download<'_>, need: &Need, pointer: &Filte
     Ok(())
 }
 
-/// Returns the manifest of the version of `pointer`, whose signature covers the file that holds it.
-fn fetch_newest_manifest(download: &mut Download<'_>, pointer: &FilterPointer) -> Option<Manifest> {
-    let certified = match pointer.snapshots.last().filter(|entry| entry.version == pointer.version) {
-        Some(entry) => download.fetch_index::<SnapshotChunks>(entry.get_chunks_name(), entry.chunks).ok()?.version,
-        None => {
-            let delta = pointer.ranges.last()?.delta;
-            download.fetch_deltas(vec![(delta.get_name(), delta.file)]).ok()?;
-            FilterFile::decode(&download.progress.deltas[&delta.file]).ok()?.version
-        }
-    };
-    Some(certified.manifest.get_unverified().clone())
+/// Returns whether every later version has a higher number than `filter`. A revoked key may have chosen any, and a
+/// restore by a release that wrote manifest format 1 may have used numbers again.
+fn is_number_binding(download: &Download<'_>, filter: &VersionedFilter) -> bool {
+    filter.version.manifest().extension.is_some() && !download.shared.trust.is_revoked(filter.version.signer())
 }
 
 pub(super) fn is_pointer_old(pointer: &FilterPointer, need: &Need, now: Now) -> bool {

@@ -270,7 +270,7 @@ impl FilterLoader {
     /// Without links only saved manifests can show that a lower number is newer: a stolen key may sign the pointer.
     fn may_replace(&self, shared: &Shared, current: &VersionedFilter, fetched: &VersionedFilter) -> bool {
         let [present, next] = [current, fetched].map(|filter| filter.version.manifest());
-        let is_older = next.number < present.number && next.issue_time <= present.issue_time && !next.replaces(present);
+        let is_older = !next.is_newer_than(present);
         current.version != fetched.version
             && (self.has_links || !is_older || shared.trust.is_revoked(current.version.signer()))
     }

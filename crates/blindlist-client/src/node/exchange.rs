@@ -137,7 +137,9 @@ impl ClientNode {
     fn find_outage(&self, now: Time) -> Option<(Refusal, ProtectionCause)> {
         let is_expired = self.version_deadline.is_some_and(|deadline| now >= deadline);
         let version_refusal = self.version_deadline.map(|_| Refusal::NoFreshVersion { filter_age: None });
-        if self.is_service_full {
+        if let Some(number) = self.versions.get_lost_number() {
+            Some((Refusal::LostVersion { number }, ProtectionCause::NoFreshVersion))
+        } else if self.is_service_full {
             Some((Refusal::ServiceFull, ProtectionCause::ServiceFull))
         } else if self.silence.is_silent(now) {
             Some((version_refusal.unwrap_or(Refusal::NoResponse), ProtectionCause::OperatorUnreachable))

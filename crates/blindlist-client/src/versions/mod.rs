@@ -3,13 +3,14 @@
 //! Every decision here is a function of time, of received messages and of the public list history.
 //!
 //! The client names the newest version that both operators list and whose signed manifest it has verified, and takes
-//! an older one only once no ancestor of its own can be valid.
+//! an older one only if the key of its own is revoked.
 //! It waits up to 1 s for all responding frontends to list a version. With a prefilter it names the prefilter's
 //! version for as long as both operators list that, and moves on when the next delta is complete.
 
 mod hold;
 mod link_progress;
 mod listings;
+mod lost_version;
 mod objects;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -27,6 +28,7 @@ pub(crate) use self::hold::RUN_SLOT_COUNT;
 use self::hold::VersionHold;
 use self::link_progress::LinkProgress;
 pub(crate) use self::listings::Listings;
+use self::lost_version::LostVersion;
 use crate::VerifiedFilterFile;
 use crate::operator_link::OperatorLink;
 use crate::queue::FreshVersion;
@@ -61,6 +63,7 @@ pub(crate) struct VersionTracker {
     chosen: BTreeMap<u64, VersionId>,
     /// Whether the current version has moved across a restore from a backup.
     has_history_change: bool,
+    lost_version: LostVersion,
     /// The version of the prefilter once `filter_updates` are applied.
     filter_version: Option<Arc<SavedVersion>>,
     /// The latest expiry of `filter_version`. The listings forget it when one operator lists many newer versions.
@@ -119,6 +122,7 @@ impl VersionTracker {
             is_held: false,
             chosen: BTreeMap::new(),
             has_history_change: false,
+            lost_version: LostVersion::default(),
             filter_version: None,
             filter_expiry: Time(0),
             min_filter_number: 0,
@@ -175,7 +179,9 @@ impl VersionTracker {
 
     /// Returns the expiry of the version that slots have named with `number`.
     pub fn get_expiry(&self, number: u64) -> Time {
-        let Some(&version) = self.chosen.get(&number) else { return Time(0) };
+        let Some(&version) = self.chosen.get(&number).filter(|_| self.get_lost_number().is_none()) else {
+            return Time(0);
+        };
         let (previous, previous_expiry) = self.previous_validity;
         self.get_version_expiry(version).max(if previous == Some(version) { previous_expiry } else { Time(0) })
     }
@@ -183,6 +189,11 @@ impl VersionTracker {
     /// Returns the earlier of the two operators' expiries, so that one of them cannot extend a version's life.
     fn get_version_expiry(&self, version: VersionId) -> Time {
         self.listings.iter().map(|listings| listings.get_expiry(version)).min().unwrap_or_default()
+    }
+
+    /// Returns the number of a saved version that the served history lacks. No version is valid meanwhile.
+    pub fn get_lost_number(&self) -> Option<u64> {
+        self.lost_version.get_number()
     }
 
     /// Returns whether both operators serve a version with `number`.
@@ -200,7 +211,7 @@ impl VersionTracker {
 
     /// Returns the prefilter's version and the time until which it proves absence, whichever version the slots name.
     pub fn get_filter_validity(&self) -> Option<(VersionId, Time)> {
-        Some((self.get_filter_id()?, self.filter_expiry))
+        Some((self.get_filter_id()?, self.get_lost_number().map_or(self.filter_expiry, |_| Time(0))))
     }
 
     /// Returns when located slots moved to a version ahead of a valid prefilter, whose files are then being fetched.
@@ -254,13 +265,21 @@ impl VersionTracker {
         self.filter_version = None;
     }
 
-    /// Forgets a prefilter that a restore from a backup has lost. No ancestor of a saved version stays served this long.
+    fn find_lost_version(&mut self, now: Time) {
+        let known =
+            self.current.iter().chain(&self.filter_version).chain(self.early_files.iter().map(|file| &file.version));
+        let served = self.manifests.values().filter(|version| is_served(&self.listings, version.id(), now));
+        self.lost_version.compare_versions(&self.trust, known, served);
+        self.early_files.retain(|file| !self.lost_version.excludes_version(&file.version));
+    }
+
+    /// Forgets a prefilter that is no evidence of a lost version, and is ahead for longer than an ancestor stays served.
     fn discard_lost_filter(&mut self, now: Time) {
         let ahead =
             self.get_filter_id().filter(|id| self.get_newest_common_number().is_some_and(|number| number < id.number));
         let since = self.filter_ahead_since.filter(|&(id, _)| Some(id) == ahead).map_or(now, |(_, time)| time);
         self.filter_ahead_since = ahead.zip(Some(since));
-        if now - since > self.trust.link_profile().freshness() {
+        if now - since > self.trust.link_profile().freshness() && self.get_lost_number().is_none() {
             self.discard_filter();
         }
     }
@@ -273,6 +292,7 @@ impl VersionTracker {
             self.prefetched = None;
             self.record_object(ObjectName::Manifest(saved.id().number), &saved);
         }
+        self.find_lost_version(now);
         self.discard_lost_filter(now);
         if self.get_filter_validity().is_none_or(|(_, expiry)| now >= expiry) {
             self.min_filter_number = self.get_current_number();
@@ -313,13 +333,14 @@ impl VersionTracker {
 
     /// The client returns to no older version while an ancestor of its own can be valid.
     fn may_move_to(&self, version: &SavedVersion, now: Time) -> bool {
-        self.current.as_ref().is_none_or(|current| {
-            version.id() == current.id()
-                || version.manifest().is_newer_than(current.manifest())
-                // A restore has found no evidence of the current version, not even in the clocks.
-                || now - self.switch_time > self.trust.link_profile().freshness()
-                    && now >= self.get_version_expiry(current.id())
-        })
+        !self.lost_version.excludes_version(version)
+            && self.current.as_ref().is_none_or(|current| {
+                version.id() == current.id()
+                    || version.manifest().is_newer_than(current.manifest())
+                    || self.trust.is_revoked(current.signer())
+                        && now - self.switch_time > self.trust.link_profile().freshness()
+                        && now >= self.get_version_expiry(current.id())
+            })
     }
 
     fn set_current(&mut self, version: Arc<SavedVersion>, now: Time) {

@@ -77,7 +77,7 @@ impl VersionTracker {
 
     /// Returns the prefilter's next update and its largest size, unless the lanes are known not to carry it.
     fn select_filter_update(&self) -> Option<(ObjectName, usize)> {
-        // After a start of all nodes the number of the prefilter's child jumps.
+        // The child of a restore's base has the first number of its history.
         let is_child = |number: &u64| {
             self.manifests.get(number).is_some_and(|version| Some(version.manifest().parent) == self.get_filter_id())
         };

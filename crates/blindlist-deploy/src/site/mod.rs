@@ -11,6 +11,7 @@ mod key_statements;
 mod node_keys;
 mod receiver;
 mod remote;
+mod restore;
 mod root;
 mod seeding;
 mod signer_state;

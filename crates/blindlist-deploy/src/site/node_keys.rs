@@ -83,9 +83,6 @@ impl Site {
     /// Writes the node's key request, and returns its Ed25519 key. Keys that await their delegation are kept,
     /// unless `mode` rotates and they are revoked.
     pub fn request_delegation(&self, node: NodeId, mode: KeyMode) -> Result<PublicKey, ApiError> {
-        if node == NodeId::new_publisher(0) {
-            self.mark_new_generation()?;
-        }
         let [pending, installed] = self.get_key_files(node);
         let has_statement = self.get_root_file(node.party).exists() && self.get_key_statement_file(node.party).exists();
         let statement = has_statement.then(|| self.read_key_statement(node.party)).transpose()?;

@@ -26,10 +26,21 @@ pub fn receive_request(root: &Path, mut input: impl BufRead, unix_seconds: u64) 
     let create_error = |error| ApiError::InvalidRequest(format!("the input is not a request of `init push`: {error}"));
     Ok(match request.map_err(create_error)? {
         HostRequest::Update(update) => json!(apply_update(root, &update, input, unix_seconds)?),
+        HostRequest::GetHistories { site_name, nodes } => {
+            check_relative_path(&site_name)?;
+            json!(Site::new(&root.join(site_name)).read_stored_histories(&nodes)?)
+        }
         HostRequest::GetReports(ports) => {
             json!(map_in_parallel(ports, |port| fetch_status::<Value>((Ipv4Addr::LOCALHOST, port).into()).ok()))
         }
     })
+}
+
+fn check_relative_path(path: &Path) -> Result<(), ApiError> {
+    match path.components().all(|component| matches!(component, Component::Normal(_))) {
+        true => Ok(()),
+        false => Err(ApiError::InvalidRequest(format!("{} is outside the site directory", path.display()))),
+    }
 }
 
 fn apply_update(
@@ -38,11 +49,7 @@ fn apply_update(
     seed: impl Read,
     unix_seconds: u64,
 ) -> Result<Vec<NodeKeyState>, ApiError> {
-    let mut paths = update.files.keys().chain([&update.site_name]);
-    if let Some(path) = paths.find(|path| !path.components().all(|component| matches!(component, Component::Normal(_))))
-    {
-        return Err(ApiError::InvalidRequest(format!("{} is outside the site directory", path.display())));
-    }
+    update.files.keys().chain([&update.site_name]).try_for_each(|path| check_relative_path(path))?;
     // Concurrent pushes would share their temporary files, and pass the checks against the same previous site.
     let lock = fs::create_dir_all(root)
         .and_then(|()| fs::File::open(root))

@@ -31,6 +31,8 @@ pub(super) enum HostRequest {
     Update(HostUpdate),
     /// The response has the report, or `null`, of the management endpoint at each of these loopback ports.
     GetReports(Vec<u16>),
+    /// The response has the [`StoredHistory`](crate::StoredHistory) of each of these stores or publishers.
+    GetHistories { site_name: PathBuf, nodes: Vec<NodeId> },
 }
 
 #[derive(Serialize, Deserialize)]

@@ -22,9 +22,9 @@ use crate::placement::collect_endpoints;
 /// The contents of a root key file.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct RootKey {
-    pub(super) root_key: SecretKey,
+    pub(crate) root_key: SecretKey,
     #[serde(skip)]
-    pub(super) path: PathBuf,
+    pub(crate) path: PathBuf,
 }
 
 /// The contents of `PARTY-root.toml`.

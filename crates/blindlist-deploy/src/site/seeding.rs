@@ -1,4 +1,4 @@
-//! Which nodes of a host take the seed file of `init push --seed`, and whether a generation has had one.
+//! Which nodes of a host take the seed file of `init push --seed`, and the certificate of its restore.
 
 use std::fs::OpenOptions;
 use std::io::{self, Read};
@@ -9,17 +9,15 @@ use blindlist_api::ApiError;
 use blindlist_api::error::wrap_file_error;
 use blindlist_protocol::{NodeId, Role, ShortVersionId};
 use blindlist_runtime::{Disk, FileDisk};
-use blindlist_server::{SEED_FILE_NAME, list_version_files};
+use blindlist_server::{SEED_FILE_NAME, list_version_files, read_history_serial, write_next_history};
 use serde::{Deserialize, Serialize};
 
 use super::Site;
 use crate::config::NodeFile;
-use crate::durable_file::{PUBLIC_MODE, link_file, replace_file, replace_file_with};
+use crate::durable_file::{link_file, replace_file_with};
 
 /// Other users must not read the allowlist and the feeds' state.
 const SEED_FILE_MODE: u32 = 0o640;
-/// The empty file in the site of the first publisher's host that shows that no seed file has been signed.
-const NEW_GENERATION_FILE_NAME: &str = "new-generation";
 
 /// What a host did with the seed file for one node.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, strum::Display)]
@@ -33,7 +31,7 @@ pub enum SeedOutcome {
     #[strum(to_string = "keeps its later versions {oldest} to {newest}")]
     Superseded { oldest: u64, newest: u64 },
     #[strum(
-        to_string = "has versions {oldest} to {newest}, without the seed file's; stop it and move its data directory away"
+        to_string = "has versions {oldest} to {newest}, without the seed file's; declare a restore with `init restore`, or stop it and move its data directory away"
     )]
     OtherHistory { oldest: u64, newest: u64 },
     #[strum(to_string = "is running, and reads a seed file only at its start; stop it")]
@@ -61,30 +59,9 @@ fn select_outcome(files: &[(ShortVersionId, bool)], seed: ShortVersionId, is_run
 }
 
 impl Site {
-    /// Records that the generation has no version if the site lacks `trust.toml`, without which none can be signed.
-    ///
-    /// A host that replaces another receives that file before it creates its keys.
-    pub(super) fn mark_new_generation(&self) -> Result<(), ApiError> {
-        if self.has_trust_file() {
-            return Ok(());
-        }
-        let path = self.directory.join(NEW_GENERATION_FILE_NAME);
-        replace_file(&path, &[], PUBLIC_MODE).map_err(wrap_file_error("write", &path))
-    }
-
-    /// Returns whether the generation is known to have had no seed file.
-    pub fn is_new_generation(&self) -> bool {
-        self.directory.join(NEW_GENERATION_FILE_NAME).exists()
-    }
-
-    /// Durably ends [`is_new_generation`](Self::is_new_generation). Fails if that is false already.
-    pub fn remove_new_generation_marker(&self) -> Result<(), ApiError> {
-        FileDisk::open_unlocked(&self.directory)
-            .and_then(|disk| disk.remove_file(NEW_GENERATION_FILE_NAME).and_then(|()| disk.sync_directory()))
-            .map_err(wrap_file_error("remove a file from", &self.directory))
-    }
-
     /// Gives the seed file of `version` to each of `nodes` that is stopped and has no saved version.
+    ///
+    /// If the site has the certificate of its restore, the versions of an earlier history do not count.
     ///
     /// Returns an outcome for each store and publisher. A worker without the file downloads its table.
     pub(super) fn store_seed_file(
@@ -93,15 +70,18 @@ impl Site {
         mut seed: impl Read,
         (size, version): (u64, ShortVersionId),
     ) -> Result<Vec<Option<SeedOutcome>>, ApiError> {
-        let mut previous_path = None;
+        let certificate = self.read_history_certificate(|declaration| version == declaration.base.into())?;
+        let (trust, mut previous_path) = (self.read_trust()?.1, None);
         let mut store_file = |role: Role, directory: &Path| {
             // The lock keeps the node from starting until it has the file.
             let (disk, is_running) = match FileDisk::open(directory) {
                 Err(error) if error.kind() == io::ErrorKind::WouldBlock => (FileDisk::open_unlocked(directory)?, true),
                 result => (result?, false),
             };
-            let (outcome, path) =
-                (select_outcome(&list_version_files(&disk)?, version, is_running), directory.join(SEED_FILE_NAME));
+            let serial = read_history_serial(&disk, &trust).map_err(io::Error::other)?;
+            let certificate = certificate.filter(|next| role != Role::Worker && next.declaration.serial > serial);
+            let files = if certificate.is_some() { Vec::new() } else { list_version_files(&disk)? };
+            let (outcome, path) = (select_outcome(&files, version, is_running), directory.join(SEED_FILE_NAME));
             // A worker would replace its table, whose file names start with a version number.
             let has_table =
                 role == Role::Worker && disk.list_files()?.iter().any(|name| name.starts_with(char::is_numeric));
@@ -110,6 +90,7 @@ impl Site {
                     Some(source) => link_file(&source, &path),
                     None => replace_file_with(&path, |path| receive_file(&mut seed, size, path)),
                 }?;
+                certificate.map_or(Ok(()), |certificate| write_next_history(&disk, &certificate))?;
             }
             Ok(outcome)
         };

@@ -8,7 +8,7 @@ use blindlist_deploy::config::NodeFile;
 use blindlist_deploy::durable_file::{PUBLIC_MODE, link_file, replace_file};
 use blindlist_protocol::{NodeId, Role, Trust};
 use blindlist_runtime::SeededRandom;
-use blindlist_server::{Edit, FIRST_START_FILE_NAME, SEED_FILE_NAME, create_seed_file};
+use blindlist_server::{Edit, SEED_FILE_NAME, create_seed_file};
 use blindlist_table::Change;
 
 use super::LocalCluster;
@@ -21,8 +21,7 @@ impl LocalCluster {
     pub(super) fn write_seed_file(&self, contents: Edit, path: &Path) -> Result<(), ClusterError> {
         let publisher = NodeFile::load(&self.get_config_path(NodeId::new_publisher(0)))?;
         let (trust, time) = (Trust::new(&publisher.config.trust)?, self.file.creation_time);
-        let number = trust.generation().get_first_version_number();
-        let bytes = create_seed_file(&trust, &publisher.secret, number, contents, &mut SeededRandom::new(time), time)
+        let bytes = create_seed_file(&trust, &publisher.secret, 1, contents, &mut SeededRandom::new(time), time)
             .map_err(|error| ApiError::Refused(error.to_string()))?;
         replace_file(path, &bytes, PUBLIC_MODE).map_err(wrap_file_error("write", path))
     }
@@ -31,6 +30,12 @@ impl LocalCluster {
         // Also with an invalid file, so that the seed file is kept until that is repaired.
         let is_replica = name.has_role(Role::Store) || name.has_role(Role::Publisher);
         is_replica || NodeFile::load(&self.get_config_path(name)).is_ok_and(|node| node.imports_seed_file())
+    }
+
+    /// Records that `name` must not get the seed file of the first version.
+    pub(super) fn mark_seeded(&self, name: ProcessName) -> Result<(), ClusterError> {
+        let marker = self.layout.get_seed_marker(name);
+        replace_file(&marker, &[], PUBLIC_MODE).map_err(wrap_file_error("write", &marker))
     }
 
     /// Puts the seed file into the data directory of each of `names` that starts for the first time.
@@ -55,16 +60,11 @@ impl LocalCluster {
             // Without the file, which a copy of the directory may omit, the node catches up over its links.
             if source.exists() {
                 link_file(&source, &path).map_err(wrap_file_error("write", &path))?;
-                if name.has_role(Role::Publisher) {
-                    let path = path.with_file_name(FIRST_START_FILE_NAME);
-                    replace_file(&path, &[], PUBLIC_MODE).map_err(wrap_file_error("write", &path))?;
-                }
                 if let Ok(file) = NodeFile::read(&self.get_config_path(name)) {
                     file.remove_new_list_marker()?;
                 }
             }
-            let marker = self.layout.get_seed_marker(name);
-            replace_file(&marker, &[], PUBLIC_MODE).map_err(wrap_file_error("write", &marker))?;
+            self.mark_seeded(name)?;
         }
         if self.file.synthetic_count.is_some() || !self.file.processes.iter().any(|entry| needs_seed(&entry.name)) {
             // It only occupies space from here on.

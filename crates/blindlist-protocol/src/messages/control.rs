@@ -72,11 +72,11 @@ impl Message for VersionUse {
     const MAX_SIZE: usize = 11;
 }
 
-/// A number that saved versions have reached, as a frontend or worker knows it. A restore continues above it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// The newest saved version that a frontend or worker knows of. A store votes for no version that contradicts it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct HighestVersion {
-    /// The version number, or 0.
-    pub number: u64,
+    /// The version, with number 0 if there is none.
+    pub version: VersionId,
 }
 
 impl HighestVersion {
@@ -88,7 +88,7 @@ impl HighestVersion {
 
 impl Message for HighestVersion {
     const KIND: u8 = 53;
-    const MAX_SIZE: usize = 10;
+    const MAX_SIZE: usize = 42;
 }
 
 /// A store's statement that a saved version stays within the freshness bound.

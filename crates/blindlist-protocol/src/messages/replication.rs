@@ -5,14 +5,15 @@ use serde::{Deserialize, Serialize};
 
 use super::Message;
 use crate::{
-    ConfigError, Delegated, Digest, LayoutLimits, Receipt, Replication, Role, STORE_COUNT, Signable, VersionId,
+    ConfigError, Delegated, Digest, HistoryCertificate, LayoutLimits, Receipt, Replication, Role, STORE_COUNT,
+    Signable, VersionId, VersionKey,
 };
 
 /// A publisher's claim to an epoch, and its proposal of a version in that epoch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Ballot {
-    /// The digest of the configuration generation.
-    pub deployment: Digest,
+    /// The [ID](crate::HistoryScope::id) of the history in which the ballot counts.
+    pub history_id: Digest,
     /// Unique to one publisher process. Seed files use 0, in which no store votes.
     pub epoch: u64,
     /// `None` only fences the lower epochs.
@@ -49,6 +50,8 @@ pub struct CurrentVersion {
 pub struct ReplicaReport {
     /// Orders the reports of one process.
     pub sequence: u64,
+    /// The [ID](crate::HistoryScope::id) of the sender's history. Nodes of other histories ignore the report.
+    pub history_id: Digest,
     /// Whether the sender's state is complete.
     pub recovery: Recovery,
     /// The process of each store of the sender's operator, as the sender knows it, or 0.
@@ -57,6 +60,8 @@ pub struct ReplicaReport {
     pub promise: Option<Delegated<Ballot>>,
     /// The number of the newest saved version that the sender holds, or 0.
     pub saved: u64,
+    /// The key of that version.
+    pub saved_key: VersionKey,
     /// The ballot of the successor of `saved` that the sender holds durably.
     pub staged: Option<Delegated<Ballot>>,
     /// Whether the store accepted `staged` before it promised a higher epoch.
@@ -73,7 +78,13 @@ pub struct ReplicaReport {
 
 impl Message for ReplicaReport {
     const KIND: u8 = 64;
-    const MAX_SIZE: usize = 994;
+    const MAX_SIZE: usize = 1034;
+}
+
+/// Sent in every tick once the sender's history has one, so that a node that has missed the restore follows it.
+impl Message for HistoryCertificate {
+    const KIND: u8 = 68;
+    const MAX_SIZE: usize = 270;
 }
 
 /// A publisher's statement of how long ago its process created its newest versions. None was saved before that.
@@ -100,27 +111,13 @@ impl Message for Rejection {
     const MAX_SIZE: usize = 42;
 }
 
-/// A node's evidence that no lost version follows its newest one, from the weakest to the strongest.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub enum Continuity {
-    /// The store has lost data, or the publisher does not lead.
-    #[default]
-    Unknown,
-    /// The store has lost data, and has been given a seed file.
-    Seeded,
-    /// The store's disk records no loss of data, but may be an old copy.
-    Stored,
-    /// The store's process has started to vouch, or the publisher leads. No copy of a disk carries this over.
-    Live,
-}
-
 /// What a store or publisher adds to each [`ReplicaReport`]. It takes the room of a [`Rejection`].
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ReplicaSummary {
-    /// Why no lost version follows the sender's newest one.
-    pub continuity: Continuity,
-    /// The highest saved number that the store has heard of from a frontend, a worker or a node of another history.
-    pub highest_number: u64,
+    /// Whether the store has a seed file, and no version that follows the start of its history.
+    pub is_seeded: bool,
+    /// The number of a saved version that the store knows of and that its history lacks, or 0.
+    pub lost_number: u64,
     /// The sender's wall clock.
     pub unix_seconds: u64,
     /// The highest number that the stores of the sender's operator have held for the whole retention, or 0.
@@ -153,30 +150,27 @@ pub enum HistoryObject {
     },
     /// The snapshot file of a version.
     Snapshot(VersionId),
-    /// An encoded `Vec<CertifiedManifest>` of the versions whose numbers jump, also of those past their retention.
-    Jumps {
-        /// The number of a saved version. It and its ancestors count.
-        last: u64,
-    },
 }
 
 impl HistoryObject {
     /// The most versions in one object.
     pub const MAX_VERSION_COUNT: u64 = 32;
-    /// The most jumps that a node keeps. They are the newest ones.
-    pub const MAX_JUMP_COUNT: usize = 1024;
     /// An object gets no further delta file once it has this size.
     pub const DELTA_BATCH_SIZE: usize = 1 << 22;
     const MAX_NAME_SIZE: usize = 53;
 }
 
-/// Returns what every replication link carries in each tick: a report, two lane requests and the lane.
+/// Returns what every replication link carries in each tick: a report, a history certificate, two lane requests and the lane.
 ///
 /// A publisher also sends its [`CreationAges`], and a store its last [`Rejection`].
 pub fn compute_replication_shape(replication: &Replication, sender: Role) -> Result<Shape, ConfigError> {
     let statement_size = if sender == Role::Publisher { CreationAges::MAX_SIZE } else { Rejection::MAX_SIZE };
-    let frames =
-        [(ReplicaReport::MAX_SIZE, 1), (statement_size, 1), (get_lane_request_size(HistoryObject::MAX_NAME_SIZE), 2)];
+    let frames = [
+        (ReplicaReport::MAX_SIZE, 1),
+        (HistoryCertificate::MAX_SIZE, 1),
+        (statement_size, 1),
+        (get_lane_request_size(HistoryObject::MAX_NAME_SIZE), 2),
+    ];
     Shape::fit_frames(replication.datagram_size, &frames, replication.get_lane_bytes(sender))
         .map_err(ConfigError::from_cause)
 }
@@ -186,7 +180,7 @@ mod tests {
     use blindlist_runtime::SeededRandom;
 
     use super::*;
-    use crate::{NodeId, NodeSecret, SecretKey, encode};
+    use crate::{NodeId, NodeSecret, RestoreDeclaration, SecretKey, Signed, encode};
 
     #[test]
     fn largest_report_and_name_fit_their_bounds() {
@@ -196,13 +190,15 @@ mod tests {
         let secret = NodeSecret::generate(NodeId::new_publisher(u32::MAX as usize), &root, 1 << 40, None, &mut random)
             .with_key_serial(u16::MAX, &root);
         let version = VersionId { number: u64::MAX, digest: Digest::default() };
-        let ballot = Ballot { deployment: Digest::default(), epoch: u64::MAX, version: Some(version) };
+        let ballot = Ballot { history_id: Digest::default(), epoch: u64::MAX, version: Some(version) };
         let report = ReplicaReport {
             sequence: u64::MAX,
             recovery: Recovery::CaughtUp,
             incarnations: [u64::MAX; STORE_COUNT],
             promise: Some(Delegated::sign(ballot, &secret)),
             saved: u64::MAX,
+            saved_key: VersionKey::default(),
+            history_id: Digest::default(),
             staged: Some(Delegated::sign(ballot, &secret)),
             is_vote: true,
             receipt: Some(Delegated::sign(Receipt { version, incarnation: u64::MAX }, &secret)),
@@ -215,13 +211,17 @@ mod tests {
         assert_eq!(encode(&ages).len(), CreationAges::MAX_SIZE);
         assert_eq!(encode(&Rejection { version }).len(), Rejection::MAX_SIZE);
         let summary = ReplicaSummary {
-            continuity: Continuity::Live,
-            highest_number: u64::MAX,
+            is_seeded: true,
+            lost_number: u64::MAX,
             unix_seconds: u64::MAX,
             aged_number: u64::MAX,
             publisher_uptime_ms: Some(u64::MAX),
         };
         assert_eq!(encode(&summary).len(), ReplicaSummary::MAX_SIZE);
+        let declaration =
+            RestoreDeclaration { format_version: 1, deployment: version.digest, serial: u16::MAX, base: version };
+        let certificate = HistoryCertificate::new([(); 3].map(|()| Signed::sign(declaration, &root))).unwrap();
+        assert_eq!(encode(&certificate).len(), HistoryCertificate::MAX_SIZE);
         let name = HistoryObject::Deltas { first: u64::MAX, last: version };
         assert_eq!(encode(&name).len(), HistoryObject::MAX_NAME_SIZE);
     }

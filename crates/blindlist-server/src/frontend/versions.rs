@@ -95,6 +95,8 @@ pub(super) struct VersionSet {
     /// The further wait while a version has no spare holder. Parity patches do not compress, and so arrive last.
     parity_timeout: Duration,
     start_time: Time,
+    /// A saved version that a later one of the same history has contradicted. None of that history is served then.
+    lost_version: Option<Manifest>,
 }
 
 impl VersionSet {
@@ -105,6 +107,7 @@ impl VersionSet {
         let rollout_timeout = settings.get_rollout_timeout(trust.link_profile());
         Self {
             start_time: now,
+            lost_version: None,
             rollout_timeout,
             parity_timeout: transfer_time.min(trust.link_profile().freshness() / 4 - rollout_timeout),
             trust,
@@ -136,7 +139,7 @@ impl VersionSet {
             version.grant_time = version.grant_time.max(request_time);
         }
         // The newest version that is served stays, however far the stores run ahead of the workers. So do the granted
-        // ones, which have the lowest numbers after a restore from a backup.
+        // ones, which have the lowest numbers if the store lags.
         let served = self.iter_served(now).next().map(|version| version.id);
         let granted = grant.validities.iter().take(MAX_LIVE_VERSIONS).map(|validity| validity.version);
         let kept: Vec<_> = granted.chain(served).collect();
@@ -196,6 +199,24 @@ impl VersionSet {
         }
     }
 
+    /// Compares the saved version `manifest` with the known ones. Only a declared restore ends a contradiction.
+    fn check_history(&mut self, manifest: &Manifest) {
+        self.lost_version.take_if(|lost| lost.get_history_serial() < manifest.get_history_serial());
+        let mut known = self.known.values().filter_map(|version| version.manifest.as_ref());
+        let is_latest_history = known.clone().all(|other| other.get_history_serial() <= manifest.get_history_serial());
+        if self.lost_version.is_none()
+            && is_latest_history
+            && let Some(other) = known.rfind(|other| other.contradicts(manifest))
+        {
+            let (number, other_number) = (manifest.number, other.number);
+            tracing::error!(
+                "the saved version {number} contradicts the saved version {other_number}, so disks were rolled back; \
+                 lookups are refused until a restore is declared"
+            );
+            self.lost_version = Some(other.clone());
+        }
+    }
+
     /// Returns the version with `number` that the stores vouch for the longest.
     fn find_version(&self, number: u64) -> Option<&KnownVersion> {
         let candidates = self.known.values().filter(|version| version.id.number == number);
@@ -220,7 +241,8 @@ impl VersionSet {
 
     /// Records that a slot names the version `number`, and returns its key if the frontend may answer from it at `now`.
     pub fn use_version(&mut self, now: Time, number: u64) -> Option<VersionKey> {
-        let id = self.find_version(number).filter(|version| now < version.get_expiry())?.id;
+        let id =
+            self.find_version(number).filter(|version| now < version.get_expiry() && self.lost_version.is_none())?.id;
         self.known.get_mut(&id)?.use_time = now;
         Some(id.get_key())
     }
@@ -233,7 +255,8 @@ impl VersionSet {
     }
 
     pub fn get_highest_version(&self) -> HighestVersion {
-        HighestVersion { number: self.known.keys().next_back().map_or(0, |version| version.number) }
+        let lost = self.lost_version.as_ref().map(Manifest::compute_id);
+        HighestVersion { version: lost.or(self.known.keys().next_back().copied()).unwrap_or_default() }
     }
 
     /// Returns the issue time of the newest version that responses list.
@@ -255,10 +278,10 @@ impl VersionSet {
 
     /// Returns the fresh versions that have reached the workers, newest first.
     fn iter_served(&self, now: Time) -> impl Iterator<Item = &KnownVersion> {
-        self.known.values().rev().filter(move |version| version.is_served(now))
+        self.known.values().rev().filter(move |version| version.is_served(now) && self.lost_version.is_none())
     }
 
-    /// Returns whether a version with a later grant has jumped over `version`, so that no store has its objects.
+    /// Returns whether a version with a later grant has skipped `version`, so that no store has its objects.
     fn is_skipped(&self, version: &KnownVersion) -> bool {
         let later = self.known.values().filter(|other| other.grant_time > version.grant_time);
         later
@@ -288,6 +311,7 @@ impl VersionSet {
                 let certified = decode::<CertifiedManifest>(&bytes).or(Err(WrongObject))?;
                 // The stores decide for how long a version is served whose keys were replaced since it was saved.
                 let saved = certified.verify(&self.trust.to_historical(), BEFORE_ANY_EXPIRY).or(Err(WrongObject))?;
+                self.check_history(saved.manifest());
                 let version =
                     self.known.get_mut(&saved.id()).filter(|version| version.id.number == number).ok_or(WrongObject)?;
                 version.manifest = Some(saved.manifest().clone());

@@ -30,7 +30,8 @@ pub(super) struct ActivePublication {
 
 impl Publisher {
     pub(super) fn start_next_publication(&mut self, now: Now, epoch: u64) {
-        if self.is_awaiting_evidence(now) {
+        // A later publisher has written the saved version, and epochs never fall along a history.
+        if self.replica.get_saved_manifest().is_some_and(|saved| saved.epoch > epoch) {
             return;
         }
         let (generation, saved) = (self.replica.trust().generation(), self.replica.get_saved_number());
@@ -38,17 +39,17 @@ impl Publisher {
         let has_passed = |interval_ms: u32| has_room && age >= Duration::from_millis(interval_ms.into());
         let has_old_signer = (self.replica.history().get_entry(saved).filter(|_| self.has_replaced_secret))
             .is_some_and(|entry| *entry.certified.manifest.delegation() != self.secret.delegation);
-        let restore_number = self.select_restore_number(now);
-        let is_unvouched = has_old_signer
-            || restore_number.is_some()
-            || saved > 0 && self.replica.peers().lacks_vouching_quorum(saved, now);
+        let scope = self.replica.scope();
+        let is_base = saved > 0 && scope.is_earlier_number(saved);
+        let is_unvouched =
+            has_old_signer || is_base || saved > 0 && self.replica.peers().lacks_vouching_quorum(saved, now);
         let is_dry_run_next = self.queue.front().is_some_and(|(_, request)| request.mode != RequestMode::Write);
         let is_renewal =
             has_room && !is_dry_run_next && self.renewal_timer.poll_renewal(is_unvouched.then_some(saved), now.time);
         // A renewal restarts the least interval between versions, so a publication that it left waiting could starve.
         let is_write_due = is_renewal || has_passed(generation.min_version_interval_ms);
-        // No store vouches for the parent of a restore's jump, so lookups would wait for any changes to reach the workers.
-        let may_write = is_write_due && !(restore_number.is_some() && self.is_restoring == Some(true));
+        // No store vouches for a restore's base, so lookups would wait for any changes to reach the workers.
+        let may_write = is_write_due && !is_base;
         let (id, request) = match self.queue.pop_front_if(|_| may_write || is_dry_run_next) {
             Some((id, request)) => (Some(id), request),
             None if is_renewal || (saved > 0 && has_passed(generation.publish_interval_ms)) => {
@@ -57,18 +58,15 @@ impl Publisher {
             None => return,
         };
         // The planner still runs, since it collects the edits that await the result.
-        let lacks_seed = saved == 0 && self.is_seed_required;
+        let lacks_seed = saved == 0 && (self.is_seed_required || scope.get_base().is_some());
         let request = Request { mode: if lacks_seed { RequestMode::DryRun } else { request.mode }, ..request };
         let mut builder = VersionBuilder {
             trust: Arc::clone(self.replica.trust()),
             secret: self.secret.clone(),
             random: self.random.fork(),
             epoch,
-            number: restore_number.unwrap_or(if saved == 0 {
-                generation.get_first_version_number()
-            } else {
-                saved + 1
-            }),
+            number: scope.get_next_number(saved),
+            history_serial: scope.get_serial(),
             // Clients verify a static file at its issue time, so a later one would invalidate it for ever.
             unix_seconds: now.unix_seconds.min(self.secret.delegation.get_unverified().not_after),
             popular_sites: self.popular_sites.clone(),

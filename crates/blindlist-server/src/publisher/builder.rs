@@ -34,6 +34,7 @@ pub(super) struct VersionBuilder {
     pub epoch: u64,
     /// The number of the version.
     pub number: u64,
+    pub history_serial: u16,
     pub unix_seconds: u64,
     /// `None` keeps the set of the parent version.
     pub popular_sites: Option<PopularSites>,
@@ -57,6 +58,7 @@ pub fn create_seed_file(
     let (trust, secret, random) = (Arc::new(trust.clone()), secret.clone(), random.fork());
     let mut builder = VersionBuilder {
         number,
+        history_serial: 0,
         trust,
         secret,
         random,
@@ -71,7 +73,7 @@ pub fn create_seed_file(
     let (_, proposed) = builder.stage_publication(&mut None, request)?;
     let ProposedVersion { signed, bytes } = proposed.expect("only a dry run yields no version");
     let version = Some(signed.get_unverified().compute_id());
-    let ballot = Ballot { deployment: builder.trust.deployment_id(), epoch: SEED_EPOCH, version };
+    let ballot = Ballot { history_id: builder.trust.deployment_id(), epoch: SEED_EPOCH, version };
     Ok(encode_seed_file(&SeedProof::Proposed(Box::new(Delegated::sign(ballot, &builder.secret))), &bytes))
 }
 
@@ -247,7 +249,10 @@ impl VersionBuilder {
             record_count: table.record_count(),
             delta,
             filter,
-            extension: Some(ManifestExtension::new(table.geometry())),
+            extension: Some(ManifestExtension {
+                history_serial: self.history_serial.into(),
+                ..ManifestExtension::new(table.geometry())
+            }),
         };
         Delegated::sign(manifest, &self.secret)
     }

@@ -75,6 +75,12 @@ impl Disk for CacheDisk {
         self.disk.rename_file(from, to)
     }
 
+    /// The files that are only in memory have copies in the stores, and are dropped.
+    fn move_files(&self, names: &[String], subdirectory: &str) -> io::Result<()> {
+        let is_on_disk = |name: &&String| lock(&self.unsaved_files).remove(*name).is_none();
+        self.disk.move_files(&Vec::from_iter(names.iter().filter(is_on_disk).cloned()), subdirectory)
+    }
+
     fn sync_directory(&self) -> io::Result<()> {
         self.disk.sync_directory()
     }

@@ -5,7 +5,9 @@ use std::io;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use blindlist_protocol::{CertifiedManifest, FilterFile, FilterFileKind, NodeSecret, Trust, VersionId, encode};
+use blindlist_protocol::{
+    CertifiedManifest, FilterFile, FilterFileKind, NodeSecret, ShortVersionId, Trust, VersionId, encode,
+};
 use blindlist_runtime::{Disk, Executor, Task, Time, lock};
 use blindlist_table::Prefilter;
 
@@ -28,8 +30,8 @@ enum PipelineState {
     /// Starts no earlier than the given time.
     Idle(Time),
     Copying(u64, Task<Option<Update>>),
-    /// The task yields the version number of the directory before and after it.
-    Writing(u64, Task<io::Result<(u64, u64)>>),
+    /// The task yields the directory's version if it has left that in place.
+    Writing(u64, Task<io::Result<Option<ShortVersionId>>>),
 }
 
 pub(super) struct FilterFiles {
@@ -37,10 +39,10 @@ pub(super) struct FilterFiles {
     writer: Arc<Mutex<FilterWriter>>,
     /// The version whose files this process has written.
     pub written_version: u64,
-    /// The version of the directory after the last job. It is above `written_version` if that job wrote nothing.
-    directory_version: u64,
-    /// The highest version that the directory has named, which may be one that a restore has lost.
-    pub highest_directory_version: u64,
+    /// The version of the directory, if the last job has found that it does not precede the saved one.
+    unknown_version: Option<ShortVersionId>,
+    /// Whether a job has compared the directory with a saved version, or has failed to.
+    is_checked: bool,
     activity: PipelineState,
     /// The write of the staged version's delta, and the time until which its proposal waits for it.
     staged_write: Option<(Task<io::Result<()>>, Time)>,
@@ -59,8 +61,8 @@ impl FilterFiles {
             disk,
             writer,
             written_version: 0,
-            directory_version: 0,
-            highest_directory_version: 0,
+            unknown_version: None,
+            is_checked: false,
             activity: PipelineState::Idle(Time(0)),
             staged_write: None,
             executor: None,
@@ -72,8 +74,8 @@ impl FilterFiles {
 
     /// Writes the files of the newest saved version. It must run before the next version starts to be staged.
     ///
-    /// Only a leader replaces a directory that is ahead of it, as after a restore. Any other may still be catching up.
-    pub fn update_files(&mut self, replica: &mut Replica, secret: &NodeSecret, is_leader: bool, now: Time) {
+    /// A directory that is ahead of that version, or has another with its number, stays unless its history is an earlier one.
+    pub fn update_files(&mut self, replica: &mut Replica, secret: &NodeSecret, now: Time) {
         if let PipelineState::Copying(number, task) = &mut self.activity
             && let Some(update) = task.take_result()
         {
@@ -81,15 +83,19 @@ impl FilterFiles {
             self.activity = update.map_or(PipelineState::Idle(now), |(versions, filter)| {
                 let clocks = replica.peers().iter_summaries().map(|summary| summary.unix_seconds);
                 let (secret, max_unix_seconds) = (secret.clone(), clocks.max().unwrap_or(0));
+                let (scope, saved) =
+                    (replica.scope().clone(), replica.history().get_id(number).map(ShortVersionId::from));
                 let write_files = move || {
                     let mut writer = lock(&writer);
                     (writer.secret, writer.max_unix_seconds) = (secret, max_unix_seconds);
-                    let directory_version = writer.read_version_number()?;
-                    if directory_version > number && !is_leader {
-                        return Ok((directory_version, directory_version));
+                    let unknown_version = writer.read_version()?.filter(|&version| {
+                        version.number >= number && Some(version) != saved && !scope.is_earlier_number(version.number)
+                    });
+                    if unknown_version.is_some() {
+                        return Ok(unknown_version);
                     }
                     writer.write_versions(&versions, &filter)?;
-                    write_legacy_files(&*disk, &versions, &filter).map(|()| (directory_version, number))
+                    write_legacy_files(&*disk, &versions, &filter).map(|()| None)
                 };
                 let task = spawn_write(self.executor.as_deref(), replica, write_files);
                 (self.write_start_time, self.stall_time) = (now, now + STALL_TIMEOUT);
@@ -99,17 +105,18 @@ impl FilterFiles {
         if let PipelineState::Writing(number, task) = &mut self.activity {
             let result = task.take_result();
             if result.is_some() {
+                self.is_checked = true;
                 let mut writer = lock(&self.writer);
                 replica.jobs_mut().damaged_file_count += std::mem::take(&mut writer.damaged_file_count);
                 self.is_unusable = matches!(&result, Some(Err(error)) if error.kind() == FOREIGN_DIRECTORY_ERROR);
             }
             match result {
-                Some(Ok((previous_version, directory_version))) => {
-                    self.highest_directory_version = self.highest_directory_version.max(previous_version);
-                    if directory_version == *number {
-                        self.written_version = *number;
-                    }
-                    (self.directory_version, self.activity) = (directory_version, PipelineState::Idle(now));
+                Some(Ok(None)) => {
+                    (self.written_version, self.unknown_version, self.activity) =
+                        (*number, None, PipelineState::Idle(now));
+                }
+                Some(Ok(version)) => {
+                    (self.unknown_version, self.activity) = (version, PipelineState::Idle(now + RETRY_DELAY))
                 }
                 Some(Err(error)) => {
                     replica.jobs_mut().report_disk_error(&error);
@@ -124,18 +131,34 @@ impl FilterFiles {
                 None => {}
             }
         }
-        let is_catching_up = !is_leader && replica.get_saved_number() < self.directory_version;
-        if matches!(self.activity, PipelineState::Idle(start_time) if now >= start_time) && !is_catching_up {
+        let has_caught_up = self.unknown_version.is_some() && self.find_lost_number(replica).is_none();
+        if matches!(self.activity, PipelineState::Idle(start_time) if now >= start_time || has_caught_up) {
+            self.unknown_version.take_if(|_| has_caught_up);
             self.start_copying(replica);
         }
     }
 
-    /// Returns whether the files of an earlier version keep it from starting on those of the version `saved`.
+    /// Returns the number of the directory's version, if the history lacks that.
+    pub fn find_lost_number(&self, replica: &Replica) -> Option<u64> {
+        let is_lost = |version: &ShortVersionId| {
+            version.number > replica.get_saved_number() || replica.history().excludes_key(version.number, version.key)
+        };
+        self.unknown_version.filter(is_lost).map(|version| version.number)
+    }
+
+    /// Starts again, because the publisher has entered a later history.
+    pub fn forget_versions(&mut self) {
+        (self.written_version, self.unknown_version, self.activity) = (0, None, PipelineState::Idle(Time(0)));
+    }
+
+    /// Returns whether the successor of the version `saved` waits for the files of an earlier one, or for the first
+    /// comparison with the directory.
     pub fn is_behind(&self, saved: u64, now: Time) -> bool {
+        let is_awaited = |number| number < saved || !self.is_checked;
         match self.activity {
             PipelineState::Idle(_) => false,
-            PipelineState::Copying(number, _) => number < saved,
-            PipelineState::Writing(number, _) => number < saved && now - self.write_start_time < MAX_VERSION_DELAY,
+            PipelineState::Copying(number, _) => is_awaited(number),
+            PipelineState::Writing(number, _) => is_awaited(number) && now - self.write_start_time < MAX_VERSION_DELAY,
         }
     }
 

@@ -102,9 +102,9 @@ impl FilterWriter {
         names.iter().filter(is_unused).try_for_each(|name| self.disk.remove_file(name))
     }
 
-    /// Returns the number of the version that the directory's pointer names, or 0.
-    pub(super) fn read_version_number(&self) -> io::Result<u64> {
-        Ok(self.read_pointer()?.map_or(0, |pointer| pointer.version.number))
+    /// Returns the version that the directory's pointer names.
+    pub(super) fn read_version(&self) -> io::Result<Option<ShortVersionId>> {
+        Ok(self.read_pointer()?.map(|pointer| pointer.version))
     }
 
     /// Returns those of `names` that a new client needs and that do not match `pointer`.

@@ -21,7 +21,7 @@ pub(super) enum EpochChange {
 
 pub(super) struct Proposer {
     secret: NodeSecret,
-    deployment: Digest,
+    history_id: Digest,
     /// `promise` is this process's epoch once `fence` exists.
     state: State,
     fence: Option<Delegated<Ballot>>,
@@ -32,9 +32,9 @@ pub(super) struct Proposer {
 }
 
 impl Proposer {
-    pub fn new(secret: NodeSecret, deployment: Digest, saved: u64, staged: Option<Proposal>) -> Self {
+    pub fn new(secret: NodeSecret, history_id: Digest, saved: u64, staged: Option<Proposal>) -> Self {
         let state = State { saved, staged, ..State::default() };
-        Self { secret, deployment, state, fence: None, proposal: None, is_leader: false, earlier_epoch: 0 }
+        Self { secret, history_id, state, fence: None, proposal: None, is_leader: false, earlier_epoch: 0 }
     }
 
     /// Adopts `secret`, and signs the current ballots with it. The epoch continues.
@@ -51,16 +51,6 @@ impl Proposer {
 
     pub fn has_proposal(&self) -> bool {
         self.proposal.is_some()
-    }
-
-    /// Returns the number of a jump, held or possible, whose skipped versions the publisher must not take.
-    pub fn find_binding_number(&self, view: &View) -> Option<u64> {
-        let held_number = self.state.staged.map(|proposal| proposal.version.number);
-        let possible_number = (!self.is_leader).then(|| view.find_possible_jump(self.state.saved));
-        held_number
-            .into_iter()
-            .chain(possible_number)
-            .find(|&number| view.is_jump_binding(self.state.saved, number, true))
     }
 
     pub fn create_report(&self) -> ReplicaReport {
@@ -141,6 +131,6 @@ impl Proposer {
     }
 
     fn sign_ballot(&self, epoch: u64, version: Option<VersionId>) -> Delegated<Ballot> {
-        Delegated::sign(Ballot { deployment: self.deployment, epoch, version }, &self.secret)
+        Delegated::sign(Ballot { history_id: self.history_id, epoch, version }, &self.secret)
     }
 }

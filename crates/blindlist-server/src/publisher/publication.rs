@@ -117,8 +117,11 @@ pub enum PublishError {
     #[error("cannot build the version: {0}")]
     Build(#[from] HistoryError),
     /// Neither the publisher nor the stores have a version, and only a seed file may start the list.
-    #[error("no version is saved; restore a backup with `init push --seed`, or sign a first version with `init seed`")]
+    #[error("no version is saved; restore a backup with `init restore`, or sign a first version with `init seed`")]
     SeedRequired,
+    /// A saved version is missing from the history, and no restore is declared.
+    #[error("publication has stopped: {0}")]
+    HistoryConflict(crate::HistoryConflict),
     /// Too many publications are waiting.
     #[error("{capacity} publications are already waiting")]
     QueueFull {

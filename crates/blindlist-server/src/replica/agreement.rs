@@ -12,13 +12,15 @@
 //! 3. A store signs a receipt when, for each operator, it sees a quorum of votes in one epoch or a receipt.
 //! 4. Any node that sees a quorum of receipts from each operator forms the certificate.
 //!
+//! All of this happens within one [history](blindlist_protocol::HistoryScope). A node that enters a later one starts
+//! with an empty state, and the reports and ballots of other histories are in no view.
+//!
 //! A quorum is two stores of one operator that name each other's present process, so a report from before a disk loss
 //! counts for nothing. In step 1 both must be allowed to vote.
 
 #[cfg(test)]
 mod model;
 mod recovery;
-mod survivor;
 mod vouching;
 
 use blindlist_protocol::messages::replication::Recovery;
@@ -81,7 +83,7 @@ impl State {
     /// Returns the proposal to hold: the one with the highest epoch among the successors of `saved`.
     pub fn select_proposal(&self, view: &View) -> Option<Proposal> {
         let is_successor = |version: VersionId| is_successor_number(self.saved, version.number);
-        // A number that jumps does not show its parent, which is the saved version of its holder.
+        // The first number of a history does not show its parent, which is the saved version of its holder.
         let find_successor = |holder: &Self| {
             holder.staged.filter(|Proposal { version, .. }| {
                 version.number == self.saved + 1 || holder.saved == self.saved && is_successor(*version)
@@ -100,7 +102,6 @@ impl State {
         next.promise = view.iter_reports().map(|report| report.state.promise).fold(self.promise, u64::max);
         if stored.saved != self.saved {
             (next.saved, next.staged, next.is_vote) = (stored.saved, None, false);
-            next.receipt = self.retain_receipt(stored.saved);
         }
         let held = next.select_proposal(view).filter(|proposal| Some(proposal.version) == stored.staged);
         if let Some(proposal) = held.filter(|_| held != next.staged) {
@@ -126,6 +127,13 @@ impl State {
         let get_position = |state: &Self| (state.saved, state.staged.map(|proposal| proposal.epoch));
         self.promise >= other.promise && get_position(self) >= get_position(other)
     }
+}
+
+/// Returns whether a store may vote for `proposed`, if one of its frontends or workers knows of the saved version `known`.
+///
+/// The quorum rules imply this unless every disk has been rolled back.
+pub(crate) fn allows_proposal(known: VersionId, proposed: VersionId) -> bool {
+    known.number < proposed.number || known == proposed
 }
 
 impl Report {

@@ -11,7 +11,7 @@ use super::files::{FileKind, FileName, HistoryError, encode_certificate_file};
 use super::history::{Coverage, History};
 use super::jobs::{DurableWrite, Jobs};
 use super::save_times::SaveTimes;
-use super::seed::{FIRST_START_FILE_NAME, SEED_FILE_NAME};
+use super::seed::SEED_FILE_NAME;
 use super::transfer::ReadFailure;
 
 /// The pause between two files of a scrub, which leaves the disk to new versions.
@@ -205,7 +205,7 @@ fn remove_unused_files(disk: &dyn Disk, first_kept: u64, keys: &BTreeMap<u64, (u
         Some(file) => file.number < first_kept || is_conflicting(file),
         // Until its version has a successor, the file shows a restarted store that it is part of a restore.
         None if name == SEED_FILE_NAME => keys.len() > 1,
-        None => name == FIRST_START_FILE_NAME || name.strip_suffix(".tmp").and_then(FileName::parse).is_some(),
+        None => name.strip_suffix(".tmp").and_then(FileName::parse).is_some(),
     };
     // One file that cannot be removed must not keep the others, which a publisher may hold in memory.
     let results: Vec<_> =

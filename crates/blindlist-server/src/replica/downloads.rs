@@ -9,7 +9,6 @@ use blindlist_protocol::{CertifiedManifest, Trust};
 use blindlist_runtime::Time;
 
 use super::jobs::Jobs;
-use super::jumps::JumpChain;
 use super::plan::DownloadPlanner;
 use super::transfer::{Transfer, VerifiedObject};
 
@@ -17,8 +16,6 @@ use super::transfer::{Transfer, VerifiedObject};
 pub(crate) enum CompletedDownload {
     /// A chain of certificates, and the index of the peer that has sent it.
     Certificates(usize, Vec<CertifiedManifest>),
-    /// The index of a peer, one of its version numbers, and the jumps that lead to that version.
-    Jumps(usize, u64, JumpChain),
     /// Files of newer versions.
     Forward(VerifiedObject),
     /// Files of older versions.
@@ -41,6 +38,12 @@ impl Downloads {
     pub fn new(trust: Arc<Trust>, lane_sizes: Vec<usize>, stall_timeout: Duration) -> Self {
         let certificates = lane_sizes.iter().map(|_| None).collect();
         Self { trust, lane_sizes, stall_timeout, certificates, forward: None, backfill: None, rejected_object_count: 0 }
+    }
+
+    /// Returns a value without downloads for the same peers.
+    pub fn create_empty(&self) -> Self {
+        let empty = Self::new(Arc::clone(&self.trust), self.lane_sizes.clone(), self.stall_timeout);
+        Self { rejected_object_count: self.rejected_object_count, ..empty }
     }
 
     pub fn iter_transfers(&self) -> impl Iterator<Item = &Transfer> {
@@ -81,12 +84,7 @@ impl Downloads {
             result.ok().inspect(|_| *slot = None)
         };
         let mut downloads: Vec<_> = (self.certificates.iter_mut().enumerate())
-            .filter_map(|(index, slot)| {
-                Some(match poll_contents(slot)? {
-                    VerifiedObject { jumps: Some((last, chain)), .. } => CompletedDownload::Jumps(index, last, chain),
-                    contents => CompletedDownload::Certificates(index, contents.certificates),
-                })
-            })
+            .filter_map(|(index, slot)| Some(CompletedDownload::Certificates(index, poll_contents(slot)?.certificates)))
             .collect();
         downloads.extend(poll_contents(&mut self.forward).map(CompletedDownload::Forward));
         downloads.extend(poll_contents(&mut self.backfill).map(CompletedDownload::Backfill));
@@ -112,12 +110,15 @@ impl Downloads {
         };
         let is_obsolete = |slot: &Option<Transfer>| slot.as_ref().is_some_and(|slot| planner.is_obsolete(slot.name));
         for (peer_index, slot) in self.certificates.iter_mut().enumerate() {
+            if let Some(&(_, number)) = planner.disputed.iter().find(|(index, _)| *index == peer_index) {
+                let name = HistoryObject::Certificates { first: number, last: number };
+                update_slot(slot, slot.as_ref().is_some_and(|transfer| transfer.name != name), Some(name));
+                slot.iter_mut().for_each(|transfer| transfer.sources = 1 << peer_index);
+                continue;
+            }
             let source = planner.sources.iter().find(|(index, ..)| *index == peer_index);
-            let planned = source.and_then(|(_, report, _)| planner.plan_certificates(peer_index, report));
-            let is_displaced = slot.as_ref().is_some_and(|transfer| {
-                matches!(transfer.name, HistoryObject::Jumps { .. }) && planned != Some(transfer.name)
-            });
-            update_slot(slot, planned.is_none() || is_displaced || is_obsolete(slot), planned);
+            let planned = source.and_then(|(_, report, _)| planner.plan_certificates(report));
+            update_slot(slot, planned.is_none() || is_obsolete(slot), planned);
             slot.iter_mut().for_each(|transfer| transfer.sources &= 1 << peer_index);
         }
         let [is_forward_ready, is_backfill_ready] = is_ready;

@@ -12,7 +12,7 @@
 //! | `NUMBER-KEY.certificate` | `certificate` | Signed manifest and four receipts. Its presence marks the version as saved. |
 //! | `state` (stores only) | `state` | Promise, saved number, staged ballot, vote flag, latest receipt's version, and whether the disk is complete |
 //! | `save-times` (stores only) | `save-times` | Version numbers, each with a Unix time at which the store held it |
-//! | `jumps` | `jumps` | The certificates of the versions whose numbers jump. It exists once there is one. |
+//! | `history`, `next-history` | `history` | The certificate of the last restore, and of one that the node has yet to enter |
 //! | `seed` | `seed` | A ballot of epoch 0 or a certificate, then a whole snapshot file |
 //!
 //! A node without a version imports `seed` at its start, and later removes it. A seed without a certificate is saved
@@ -32,6 +32,8 @@ use blindlist_table::{Metadata, PrefilterError, TableError};
 
 use super::metadata::{MetadataDigests, VersionMetadata, has_metadata_section};
 
+/// The name of the file with a store's durable state, and of its format.
+pub(crate) const STATE_FILE_NAME: &str = "state";
 const FORMAT_VERSION: u32 = 1;
 const CHECKSUM_SIZE: usize = 32;
 /// The time at which history is verified, so that it outlives the delegations that signed it.

@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use blindlist_protocol::messages::replication::ReplicaReport;
-use blindlist_protocol::{CertifiedManifest, MIN_RESTORE_DISTANCE, Manifest, VersionId};
+use blindlist_protocol::{CertifiedManifest, MIN_RESTORE_DISTANCE, Manifest, VersionId, VersionKey};
 
 use super::files::{FileKind, FileName};
 use super::list::RECENT_VERSION_COUNT;
@@ -64,6 +64,8 @@ impl Coverage {
 pub(crate) struct History {
     entries: BTreeMap<u64, Entry>,
     change_count: u64,
+    /// The number of the restore's base, before which no node of this history has a version, or 0.
+    pub base_number: u64,
 }
 
 impl History {
@@ -107,9 +109,18 @@ impl History {
 
     /// Returns whether a certificate proves that `version` is not in this history.
     pub fn excludes_version(&self, version: VersionId) -> bool {
-        self.iter_entries(version.number..=u64::MAX).next().is_some_and(|entry| {
+        self.excludes_number(version.number, |id| id == version)
+    }
+
+    /// Like [`excludes_version`](Self::excludes_version), for the version with `number` and `key`.
+    pub fn excludes_key(&self, number: u64, key: VersionKey) -> bool {
+        self.excludes_number(number, |id| id.number == number && id.get_key() == key)
+    }
+
+    fn excludes_number(&self, number: u64, is_version: impl Fn(VersionId) -> bool) -> bool {
+        self.iter_entries(number..=u64::MAX).next().is_some_and(|entry| {
             let parent = entry.manifest().parent;
-            parent.number <= version.number && ![parent, entry.id].contains(&version)
+            parent.number <= number && !is_version(parent) && !is_version(entry.id)
         })
     }
 
@@ -198,7 +209,7 @@ impl History {
         // The parent of that version was saved before it was issued, so the parent's predecessors are past retention.
         let floor = expired.map_or(0, |entry| entry.manifest().parent.number);
         let recent = self.iter_ancestors(saved).nth(RECENT_VERSION_COUNT as usize - 1);
-        let first_number = self.find_covering_entry(1).map_or(1, |entry| entry.id.number);
+        let first_number = self.find_covering_entry(1).map_or(1, |entry| entry.id.number).max(self.base_number);
         floor.min(recent.map_or(0, |entry| entry.manifest().parent.number)).max(first_number)
     }
 }

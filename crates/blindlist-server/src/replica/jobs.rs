@@ -53,6 +53,11 @@ impl Jobs {
         std::mem::replace(&mut self.polled_count, finished_count) < self.started_count.get()
     }
 
+    /// Returns whether every job has finished, also those whose tasks were dropped.
+    pub fn is_idle(&self) -> bool {
+        self.finished_count.load(Ordering::Acquire) == self.started_count.get()
+    }
+
     pub fn spawn_compute<T: Send + 'static>(&self, job: impl FnOnce() -> T + Send + 'static) -> Task<T> {
         self.spawn_counted(&*self.compute_executor, job)
     }
@@ -76,7 +81,7 @@ impl Jobs {
         self.started_count.update(|count| count + 1);
         Task::spawn(executor, move || {
             let result = job();
-            finished_count.fetch_add(1, Ordering::Relaxed);
+            finished_count.fetch_add(1, Ordering::Release);
             result
         })
     }

@@ -155,6 +155,9 @@ impl List {
         let parent = self.get_base_id();
         let is_successor = manifest.parent == parent && is_successor_number(parent.number, manifest.number);
         check_field(manifest.number, "parent", is_successor)?;
+        // `Manifest::contradicts` relies on this.
+        let has_lower_epoch = manifest.extension.is_some() && manifest.epoch < self.base.get_unverified().epoch;
+        check_field(manifest.number, "epoch", !has_lower_epoch)?;
         let metadata = file.apply_metadata(self.get_base_metadata())?;
         let geometry = trust.get_layout(manifest).geometry;
         self.stage_delta(

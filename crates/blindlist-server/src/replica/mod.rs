@@ -1,16 +1,14 @@
 //! The copy of the version history that every store and publisher keeps, and its replication.
 
-pub(crate) mod abandonment;
 pub(crate) mod agreement;
 mod archive;
+mod conflicts;
 mod downloads;
 pub(crate) mod epoch;
 mod export;
 pub(crate) mod files;
 pub(crate) mod history;
 pub(crate) mod jobs;
-mod jumps;
-mod lineage;
 pub(crate) mod list;
 mod load;
 pub(crate) mod metadata;
@@ -19,6 +17,7 @@ pub(crate) mod peers;
 pub(crate) mod pipeline;
 mod plan;
 mod quota;
+mod restore;
 mod save_times;
 mod scrub;
 pub(crate) mod seed;
@@ -26,23 +25,25 @@ pub(crate) mod startup;
 mod status;
 mod transfer;
 
+use std::mem::replace;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
 use blindlist_protocol::messages::Message;
 use blindlist_protocol::messages::replication::{
-    Ballot, Continuity, CreationAges, HistoryObject, Rejection, ReplicaReport, ReplicaSummary,
+    Ballot, CreationAges, HistoryObject, Recovery, Rejection, ReplicaReport, ReplicaSummary,
 };
 use blindlist_protocol::{
-    CertifiedManifest, ConfigError, Delegated, LayoutLimits, Manifest, NodeConfig, NodeId, NodeSecret, Operator,
-    Receipt, Replication, Role, Trust, VersionId, decode,
+    CertifiedManifest, ConfigError, Delegated, HistoryScope, LayoutLimits, Manifest, NodeConfig, NodeId, NodeSecret,
+    Operator, Receipt, Replication, Role, Trust, VersionId, decode,
 };
-use blindlist_runtime::{ExitReason, Now, Task, Time, Transmit};
+use blindlist_runtime::{Disk, ExitReason, Now, Task, Time, Transmit};
 use blindlist_table::Geometry;
 
 use self::agreement::{StoredVersions, View};
 use self::archive::Archive;
+pub use self::conflicts::HistoryConflict;
 use self::downloads::{CompletedDownload, Downloads};
 pub use self::export::{
     SavedContents, export_seed_file, list_saved_versions, read_change_counts, read_saved_contents, read_saved_version,
@@ -50,14 +51,15 @@ pub use self::export::{
 pub use self::files::HistoryError;
 use self::history::History;
 use self::jobs::Jobs;
-use self::jumps::SavedJumps;
 use self::list::{List, ListSummary};
 use self::objects::ObjectCache;
 use self::peers::Peers;
 use self::pipeline::{Pipeline, Staging, StagingError};
 use self::plan::DownloadPlanner;
 use self::quota::{LargeObjectQuota, classify_large_object};
-pub use self::seed::{FIRST_START_FILE_NAME, SEED_FILE_NAME, list_version_files, verify_seed_file};
+use self::restore::enter_next_history;
+pub use self::restore::{read_history_serial, write_next_history};
+pub use self::seed::{SEED_FILE_NAME, list_version_files, verify_seed_file};
 use self::startup::Loaded;
 pub use self::status::{PeerStatus, ReplicaStatus};
 use self::transfer::{ReadFailure, Transfer, VerifiedObject, build_object};
@@ -73,6 +75,9 @@ fn get_retention_seconds(node: NodeId, replication: &Replication) -> u64 {
     if node.role == Role::Store { replication.retention_seconds } else { 0 }
 }
 
+/// The job that reads a data directory. It yields the directory's history.
+pub(crate) type LoadTask<T> = Task<Result<(HistoryScope, T), ExitReason>>;
+
 pub(crate) struct Replica {
     config: NodeConfig,
     keys: NodeKeys,
@@ -81,7 +86,6 @@ pub(crate) struct Replica {
     pipeline: Pipeline,
     max_version_age: Duration,
     archive: Archive,
-    jumps: SavedJumps,
     downloads: Downloads,
     objects: ObjectCache<HistoryObject, ReadFailure>,
     /// Indexed by operator. The quota of this node's own operator is unused.
@@ -90,10 +94,12 @@ pub(crate) struct Replica {
     reported_staged: Option<VersionId>,
     loaded_version: Option<u64>,
     /// Whether the data directory had a seed file at the start.
-    pub is_seeded: bool,
-    /// The continuity of the last summary.
-    reported_continuity: Continuity,
-    abandonment_task: Option<Task<ExitReason>>,
+    has_seed_file: bool,
+    /// Whether the last report has called the disk complete.
+    is_disk_complete: bool,
+    /// A conflict that the node has found outside the replication links.
+    pub local_conflict: Option<HistoryConflict>,
+    conflict: Option<HistoryConflict>,
     wake_time: Time,
 }
 
@@ -115,15 +121,15 @@ impl Replica {
             pipeline: Pipeline::new(Arc::clone(&trust)),
             max_version_age: Duration::from_secs(replication.max_version_age_seconds),
             archive: Archive::new(get_retention_seconds(config.node, replication)),
-            jumps: SavedJumps::default(),
             downloads: Downloads::new(Arc::clone(&trust), peers.list_lane_sizes(replication), stall_timeout),
             objects: ObjectCache::new(MAX_CONCURRENT_READS),
             quotas: Default::default(),
             reported_staged: None,
             loaded_version: None,
-            is_seeded: false,
-            reported_continuity: Continuity::Unknown,
-            abandonment_task: None,
+            has_seed_file: false,
+            is_disk_complete: false,
+            local_conflict: None,
+            conflict: None,
             wake_time: now.time,
             peers,
             keys,
@@ -151,8 +157,51 @@ impl Replica {
         Ok(())
     }
 
-    /// Adopts what the data directory holds, and returns the ballot of the staged version.
-    pub fn install_loaded(&mut self, loaded: Loaded) -> Option<Delegated<Ballot>> {
+    /// Forgets every version if a peer has shown the certificate of a later history, and returns whether it did.
+    ///
+    /// The caller then drops its own state, and waits for [`start_loading`](Self::start_loading).
+    pub fn leave_earlier_history(&mut self) -> bool {
+        let is_empty = self.pipeline.saved == 0;
+        let scope = self.peers.find_later_scope(is_empty).filter(|_| self.loaded_version.is_some()).cloned();
+        let Some(scope) = scope else { return false };
+        tracing::warn!("leaving history {} for history {}", self.scope().get_serial(), scope.get_serial());
+        let (pipeline, archive) =
+            (Pipeline::new(Arc::clone(self.trust())), Archive::new(self.archive.retention_seconds));
+        let (downloads, objects) = (self.downloads.create_empty(), ObjectCache::new(MAX_CONCURRENT_READS));
+        let previous = (
+            replace(&mut self.pipeline, pipeline),
+            replace(&mut self.archive, archive),
+            replace(&mut self.downloads, downloads),
+            replace(&mut self.objects, objects),
+        );
+        self.jobs.drop_value(previous);
+        self.peers.set_scope(scope);
+        (self.loaded_version, self.reported_staged, self.local_conflict, self.conflict) = Default::default();
+        (self.keys.may_write, self.is_disk_complete) = (false, false);
+        true
+    }
+
+    /// Starts the job that brings the data directory into its latest history and then runs `load`.
+    ///
+    /// Returns `None` while a job of an earlier history may still write to the directory.
+    pub fn start_loading<T: Send + 'static>(
+        &self,
+        load: impl FnOnce(&dyn Disk, &Trust, &HistoryScope, &mut Option<List>) -> Result<T, ExitReason> + Send + 'static,
+    ) -> Option<LoadTask<T>> {
+        let (disk, trust) = (self.jobs.get_disk(), Arc::clone(self.trust()));
+        let certificate = self.scope().certificate().copied();
+        // Loading is mostly table work, and nothing else uses the disk before it ends.
+        let load_in_scope = move |list: &mut Option<List>| {
+            let written = certificate.map_or(Ok(()), |certificate| write_next_history(&*disk, &certificate));
+            let scope = (written.map_err(HistoryError::from).and_then(|()| enter_next_history(&*disk, &trust)))
+                .map_err(|error| error.to_exit_reason("cannot use the history certificate"))?;
+            load(&*disk, &trust, &scope, list).map(|loaded| (scope, loaded))
+        };
+        self.jobs.is_idle().then(|| self.spawn_list_job(load_in_scope))
+    }
+
+    /// Adopts what the data directory holds in `scope`, and returns the ballot of the staged version.
+    pub fn install_loaded(&mut self, scope: HistoryScope, loaded: Loaded) -> Option<Delegated<Ballot>> {
         for (file, error) in &loaded.damaged_files {
             self.jobs.report_damaged_file(*file, error);
             // A snapshot that the history does not need is never replaced, and would be reported at every start.
@@ -164,9 +213,26 @@ impl Replica {
         self.keys.may_write = true;
         let (staged, ballot) = loaded.staged.unzip();
         (self.pipeline.saved, self.pipeline.staged, self.pipeline.summary) = (loaded.saved, staged, loaded.summary);
-        (self.archive.history, self.archive.save_times, self.jumps) = (loaded.history, loaded.save_times, loaded.jumps);
-        (self.loaded_version, self.is_seeded) = (Some(loaded.saved), loaded.has_seed_file);
+        (self.archive.history, self.archive.save_times) = (loaded.history, loaded.save_times);
+        self.archive.history.base_number = scope.get_base().map_or(0, |base| base.number);
+        (self.loaded_version, self.has_seed_file) = (Some(loaded.saved), loaded.has_seed_file);
+        self.peers.set_scope(scope);
         ballot
+    }
+
+    pub fn scope(&self) -> &HistoryScope {
+        self.peers.scope()
+    }
+
+    /// Returns why the node must not help to save a version.
+    pub fn get_conflict(&self) -> Option<HistoryConflict> {
+        self.conflict
+    }
+
+    /// Returns whether the node has a seed file, and no version that follows the first one or a restore's base.
+    pub fn is_seeded(&self) -> bool {
+        let is_start = |saved: &Manifest| saved.parent.number == 0 || self.scope().is_earlier_number(saved.number);
+        self.has_seed_file && self.get_saved_manifest().is_none_or(is_start)
     }
 
     pub fn trust(&self) -> &Arc<Trust> {
@@ -230,7 +296,7 @@ impl Replica {
         self.pipeline.is_idle()
     }
 
-    /// Returns why the process cannot continue: its list is beyond repair, or its history is abandoned.
+    /// Returns why the process cannot continue, if its list is beyond repair.
     pub fn get_exit_reason(&self) -> Option<ExitReason> {
         self.pipeline.exit_reason.clone()
     }
@@ -312,11 +378,13 @@ impl Replica {
         let (mut report, summary) = create_report(self).unzip();
         let (unix_seconds, aged_number) = (now.unix_seconds, self.archive.save_times.aged_number);
         let summary = ReplicaSummary { unix_seconds, aged_number, ..summary.unwrap_or_default() };
-        self.reported_continuity = summary.continuity;
         // A rejection and the summary share their room.
         let rejected = self.pipeline.rejected.filter(|_| ages.is_none() && sequence % 2 == 0);
         if let Some(report) = &mut report {
             (report.sequence, report.incarnations) = (sequence, self.peers.get_incarnations());
+            report.history_id = self.scope().id();
+            report.saved_key = self.history().get_id(report.saved).unwrap_or_default().get_key();
+            self.is_disk_complete = report.recovery != Recovery::Incomplete;
             report.snapshots = self.archive.coverage.get_snapshot_range();
             self.reported_staged = report.staged.as_ref().and_then(|ballot| ballot.get_unverified().version);
         }
@@ -343,19 +411,18 @@ impl Replica {
         });
     }
 
-    /// Collects finished jobs and downloads. No version that the jump to `binding_number` skips enters the history.
-    pub fn collect_results(&mut self, now: Now, binding_number: Option<u64>) {
+    /// Collects finished jobs and downloads.
+    pub fn collect_results(&mut self, now: Now) {
         self.pipeline.collect_results(&mut self.jobs, &mut self.archive, now.time);
         for download in self.downloads.collect_completed(&self.jobs, now.time) {
             match download {
                 CompletedDownload::Certificates(peer_index, certificates) => {
                     self.peers.replace_pending_certificates(peer_index, certificates);
                 }
-                CompletedDownload::Jumps(peer_index, last_number, chain) => {
-                    self.peers.set_jumps(peer_index, last_number, chain);
-                    self.jumps.selected_prefix = None;
+                CompletedDownload::Forward(VerifiedObject { mut files, .. }) => {
+                    files.retain(|file| self.scope().contains(file.signed.get_unverified()));
+                    self.pipeline.set_pending_files(&self.jobs, files);
                 }
-                CompletedDownload::Forward(contents) => self.pipeline.set_pending_files(&self.jobs, contents.files),
                 CompletedDownload::Backfill(VerifiedObject { mut files, .. }) => {
                     let contents = files.iter_mut().map(|file| (file.get_name(), std::mem::take(&mut file.bytes)));
                     self.archive.store_files(&self.jobs, now.time, contents.collect());
@@ -363,11 +430,9 @@ impl Replica {
                 }
             }
         }
-        self.update_lineages(now, binding_number);
-        let peer_chains = self.peers.iter_reports().map(|(index, ..)| &self.peers.get_jumps(index).1);
-        self.jumps.update_chain(&mut self.jobs, now.time, &self.archive.history, self.pipeline.saved, peer_chains);
+        self.update_conflicts(now);
         let staged = [self.pipeline.get_staged_id(), self.reported_staged];
-        let build = |name| build_object(&self.jobs, &self.archive.history, &self.jumps.chain, staged, name);
+        let build = |name| build_object(&self.jobs, &self.archive.history, staged, name);
         for failure in self.objects.advance_builds(&self.jobs, now.time, build) {
             self.pipeline.handle_lost_file(&self.jobs, failure.0);
             self.archive.handle_read_failure(&mut self.jobs, failure);
@@ -398,7 +463,7 @@ impl Replica {
     /// Works towards the saved versions that peers hold, and then towards staging `proposed`.
     pub fn fetch_next_version(&mut self, now: Now, proposed: Option<VersionId>) {
         let saved = self.pipeline.saved;
-        // Only a peer's claim makes a number that jumps the successor, so it must not delay certified versions.
+        // Only a peer's claim makes the first number of a history the successor, so it must not delay certified versions.
         let is_current = self.history().get_newest_number() <= saved;
         let proposed = proposed.filter(|version| version.number == saved + 1 || is_current && version.number > saved);
         let next = self.history().find_covering_entry(saved + 1).map(|entry| entry.id).or(proposed);
@@ -412,7 +477,7 @@ impl Replica {
             next,
             needs_backfill: self.needs_backfill(),
             sources: self.peers.iter_responsive(now).collect(),
-            peers: &self.peers,
+            disputed: self.peers.list_unproven_conflicts(now),
         };
         let is_ready = [self.pipeline.is_idle(), self.archive.can_store_files()];
         self.downloads.update_plan(&self.jobs, &planner, now.time, is_ready);
@@ -452,6 +517,8 @@ impl Replica {
             links: self.peers.get_counters(),
             peer_traffic: self.peers.list_traffic(),
             loaded_version: self.loaded_version,
+            history_serial: self.scope().get_serial(),
+            history_conflict: self.conflict,
         }
     }
 }

@@ -3,12 +3,12 @@
 //! Peers' claims only select sources and certificates to ask for. A delta or snapshot is requested only for a
 //! certificate or a signed proposal, so a false claim cannot delay a version that other peers supply.
 
+use blindlist_protocol::VersionId;
 use blindlist_protocol::messages::replication::{HistoryObject, ReplicaReport};
-use blindlist_protocol::{VersionId, get_restore_prefix};
 
 use super::files::FileKind;
 use super::history::{Coverage, History};
-use super::peers::{Peers, get_proposal};
+use super::peers::get_proposal;
 
 const BATCH_SPAN: u64 = HistoryObject::MAX_VERSION_COUNT - 1;
 
@@ -25,7 +25,8 @@ pub(crate) struct DownloadPlanner<'a> {
     /// Whether the node lacks versions that are still within their retention.
     pub needs_backfill: bool,
     pub sources: Vec<Source<'a>>,
-    pub peers: &'a Peers,
+    /// The index and the saved number of each peer whose report contradicts `history`. Only a certificate proves that.
+    pub disputed: Vec<(usize, u64)>,
 }
 
 fn get_first_snapshot(report: &ReplicaReport) -> u64 {
@@ -37,7 +38,6 @@ fn has_object(report: &ReplicaReport, name: HistoryObject) -> bool {
     let is_staged = |version| report.staged.as_ref().and_then(get_proposal).is_some_and(|held| held.version == version);
     match name {
         HistoryObject::Certificates { first, last } => get_first_snapshot(report) <= first && last <= report.saved,
-        HistoryObject::Jumps { last } => last <= report.saved,
         // A staged delta is served whatever older files the peer has lost.
         HistoryObject::Deltas { first, last } if first == last.number && is_staged(last) => true,
         HistoryObject::Deltas { first, last } => {
@@ -62,11 +62,9 @@ impl DownloadPlanner<'_> {
         matching().filter(|&&(.., is_own)| is_own || !has_own).map(|&(_, report, _)| report).collect()
     }
 
-    /// Returns the certificates to request from the peer `peer_index`, which has sent `report`.
-    pub fn plan_certificates(&self, peer_index: usize, report: &ReplicaReport) -> Option<HistoryObject> {
+    /// Returns the certificates to request from the sender of `report`.
+    pub fn plan_certificates(&self, report: &ReplicaReport) -> Option<HistoryObject> {
         let (first_snapshot, last_snapshot) = report.snapshots?;
-        let lacks_jumps = get_restore_prefix(self.peers.get_jumps(peer_index).0) < get_restore_prefix(last_snapshot);
-        let jumps = lacks_jumps.then_some(HistoryObject::Jumps { last: last_snapshot });
         let is_unknown = |number: &u64| self.history.find_covering_entry(*number).is_none();
         let staged =
             self.staged.filter(|&staged| !self.history.excludes_version(staged) && staged.number <= report.saved);
@@ -75,9 +73,6 @@ impl DownloadPlanner<'_> {
             let start = first_snapshot.max(self.saved + 1);
             let first = (start..=report.saved).take(2 * BATCH_SPAN as usize).find(is_unknown);
             first.map(|first| (first, report.saved.min(first.saturating_add(BATCH_SPAN))))
-        } else if lacks_jumps {
-            // They link the peer's snapshot to this node's history.
-            return jumps;
         } else {
             Some(last_snapshot).filter(|number| *number > self.saved && is_unknown(number)).map(|only| (only, only))
         };
@@ -90,7 +85,7 @@ impl DownloadPlanner<'_> {
                 Some(parent.number).filter(|last| is_missing && (first_snapshot..=report.saved).contains(last))?;
             self.needs_backfill.then(|| (first_snapshot.max(last.saturating_sub(BATCH_SPAN)), last))
         };
-        newer.or_else(older).map(|(first, last)| HistoryObject::Certificates { first, last }).or(jumps)
+        newer.or_else(older).map(|(first, last)| HistoryObject::Certificates { first, last })
     }
 
     /// Returns the object that brings the node to a newer version.
@@ -126,7 +121,6 @@ impl DownloadPlanner<'_> {
                 return (first..=last).all(|number| self.history.find_covering_entry(number).is_some())
                     && parent.is_none_or(|parent| parent.number != last || self.history.get_id(last) == Some(parent));
             }
-            HistoryObject::Jumps { .. } => return false,
             HistoryObject::Deltas { first, last } => (first, last),
             HistoryObject::Snapshot(version) => (version.number, version),
         };

@@ -10,7 +10,7 @@ use super::objects::IDLE_TIMEOUT;
 /// Returns the highest version number in the object `name` if it is a snapshot or may contain a large delta.
 pub(crate) fn classify_large_object(name: HistoryObject, history: &History, staged: Option<&Staged>) -> Option<u64> {
     let (first, last) = match name {
-        HistoryObject::Certificates { .. } | HistoryObject::Jumps { .. } => return None,
+        HistoryObject::Certificates { .. } => return None,
         HistoryObject::Snapshot(version) => return Some(version.number),
         HistoryObject::Deltas { first, last } => (first, last.number),
     };

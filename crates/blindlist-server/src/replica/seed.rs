@@ -4,7 +4,8 @@ use std::io;
 
 use blindlist_protocol::messages::replication::Ballot;
 use blindlist_protocol::{
-    ByteArray, Certificate, CertifiedManifest, Delegated, Manifest, Role, ShortVersionId, Trust, decode_prefix, encode,
+    ByteArray, Certificate, CertifiedManifest, Delegated, HistoryScope, Manifest, Role, ShortVersionId, Trust,
+    decode_prefix, encode,
 };
 use blindlist_runtime::{Disk, Now};
 use blindlist_table::Table;
@@ -18,9 +19,6 @@ use super::files::{
 
 /// The file that a store, publisher or worker without a version imports from its data directory, and later removes.
 pub const SEED_FILE_NAME: &str = "seed";
-/// The empty file beside the seed file of a local cluster's publisher that shows that the generation has never had a version. It is removed
-/// with the seed file, and nothing creates it again, so a later import of the same seed file is a restore.
-pub const FIRST_START_FILE_NAME: &str = "first-start";
 const FORMAT: &str = "seed";
 
 /// Why the snapshot in a seed file may be used.
@@ -69,7 +67,7 @@ fn decode_seed_file<'a>(trust: &Trust, bytes: &'a [u8], unix_seconds: u64) -> Re
     let version = manifest.compute_id();
     let certificate_file = match &proof {
         SeedProof::Proposed(ballot) => {
-            let expected = Ballot { deployment: trust.deployment_id(), epoch: SEED_EPOCH, version: Some(version) };
+            let expected = Ballot { history_id: trust.deployment_id(), epoch: SEED_EPOCH, version: Some(version) };
             let actual = ballot.verify(trust, Role::Publisher, unix_seconds)?;
             check_field(version.number, "ballot", *actual == expected && manifest.parent.number == 0)?;
             None
@@ -88,12 +86,27 @@ pub fn verify_seed_file(trust: &Trust, bytes: &[u8], unix_seconds: u64) -> Resul
     Ok(decode_seed_file(trust, bytes, unix_seconds)?.manifest)
 }
 
-/// Writes the files of the version in the seed file, and returns its proof. Returns `None` without a seed file.
-pub(crate) fn unpack_seed_file(disk: &dyn Disk, trust: &Trust, now: Now) -> Result<Option<SeedProof>, HistoryError> {
+/// Writes the files of the version in the seed file, and returns its proof.
+///
+/// Returns `None` without a seed file, or if its version is one that the restore of `scope` has abandoned.
+pub(crate) fn unpack_seed_file(
+    disk: &dyn Disk,
+    trust: &Trust,
+    scope: &HistoryScope,
+    now: Now,
+) -> Result<Option<SeedProof>, HistoryError> {
     let Some(bytes) = read_seed_file(disk)? else { return Ok(None) };
     let VerifiedSeed { manifest, proof, snapshot_file, certificate_file } =
         decode_seed_file(trust, &bytes, now.unix_seconds)?;
     let version = manifest.compute_id();
+    if scope.is_earlier_number(version.number) && scope.get_base() != Some(version) {
+        tracing::warn!(
+            "ignored the seed file: its version {} is not in history {}",
+            version.number,
+            scope.get_serial()
+        );
+        return Ok(None);
+    }
     disk.save_file(&FileName::new(version, FileKind::Snapshot).to_string(), &[snapshot_file])?;
     if let Some(bytes) = certificate_file {
         disk.save_file(&FileName::new(version, FileKind::Certificate).to_string(), &[&bytes])?;

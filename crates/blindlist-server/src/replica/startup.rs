@@ -1,17 +1,16 @@
 //! The jobs with which a store or publisher reads its data directory.
 
 use blindlist_protocol::messages::replication::Ballot;
-use blindlist_protocol::{Delegated, Trust, VersionId, is_successor_number};
+use blindlist_protocol::{Delegated, HistoryScope, Trust, VersionId, is_successor_number};
 use blindlist_runtime::{Disk, ExitReason, Now};
 
 use super::files::{FileKind, FileName, HistoryError, Staged};
 use super::history::History;
-use super::jumps::SavedJumps;
 use super::list::{List, ListSummary, RECENT_VERSION_COUNT};
 use super::load::Loader;
 use super::peers::get_proposal;
 use super::save_times::SaveTimes;
-use super::seed::{FIRST_START_FILE_NAME, SEED_FILE_NAME, SeedProof, unpack_seed_file};
+use super::seed::{SEED_FILE_NAME, SeedProof, unpack_seed_file};
 use super::transfer::ReadFailure;
 
 /// What the data directory holds.
@@ -22,9 +21,7 @@ pub(crate) struct Loaded {
     pub summary: ListSummary,
     pub damaged_files: Vec<ReadFailure>,
     pub save_times: SaveTimes,
-    pub jumps: SavedJumps,
     pub has_seed_file: bool,
-    pub has_first_start_marker: bool,
 }
 
 /// Rebuilds the newest saved version in `output`, and stages the version of `ballot` if its file is usable.
@@ -33,6 +30,7 @@ pub(crate) struct Loaded {
 pub(crate) fn load_directory(
     disk: &dyn Disk,
     trust: &Trust,
+    scope: &HistoryScope,
     now: Now,
     output: &mut Option<List>,
     ballot: Option<Delegated<Ballot>>,
@@ -44,7 +42,7 @@ pub(crate) fn load_directory(
     }
     let describe_seed_error =
         |error: HistoryError| error.to_exit_reason(&format!("cannot import the file {SEED_FILE_NAME:?}"));
-    let ballot = match unpack_seed_file(disk, trust, now).map_err(describe_seed_error)? {
+    let ballot = match unpack_seed_file(disk, trust, scope, now).map_err(describe_seed_error)? {
         None => return Ok(loaded),
         Some(SeedProof::Proposed(ballot)) => Some(*ballot),
         Some(SeedProof::Saved(_)) => None,
@@ -104,8 +102,6 @@ fn load_files(
         summary,
         damaged_files: loader.damaged_files,
         save_times: SaveTimes::read(disk),
-        jumps: SavedJumps::read(disk, trust),
         has_seed_file: disk.list_files()?.iter().any(|name| name == SEED_FILE_NAME),
-        has_first_start_marker: disk.read_file(FIRST_START_FILE_NAME).is_ok(),
     })
 }

@@ -4,6 +4,7 @@ use blindlist_link::LinkCounters;
 use blindlist_protocol::NodeId;
 use serde::{Deserialize, Serialize};
 
+use super::HistoryConflict;
 use crate::PeerTraffic;
 
 /// A store or publisher at the other end of a replication link.
@@ -17,7 +18,7 @@ pub struct PeerStatus {
     pub is_caught_up: bool,
     /// The newest saved version that it reports, if it is responsive.
     pub saved_version: Option<u64>,
-    /// Whether it is responsive, and ignored because a restore has abandoned its history or this node's.
+    /// Whether it is responsive, and ignored because its history is another one, or contradicts this node's.
     #[serde(default)]
     pub has_other_history: bool,
 }
@@ -27,6 +28,12 @@ pub struct PeerStatus {
 pub struct ReplicaStatus {
     /// The newest saved version that the data directory held at the start, or 0; `None` until it is loaded.
     pub loaded_version: Option<u64>,
+    /// The serial of the last restore that the node has followed, or 0.
+    #[serde(default)]
+    pub history_serial: u16,
+    /// Why the node helps to save no version, although no restore is declared.
+    #[serde(default)]
+    pub history_conflict: Option<HistoryConflict>,
     /// The version that the node holds durably and that is not saved yet.
     pub staged_version: Option<u64>,
     /// The oldest version from which the node can rebuild every version up to the newest.

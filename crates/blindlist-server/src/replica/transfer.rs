@@ -12,7 +12,6 @@ use blindlist_table::{PopularSites, get_max_delta_size, get_max_metadata_size, g
 use super::files::{BEFORE_ANY_EXPIRY, FileKind, FileName, HistoryError, VersionFile, check_field};
 use super::history::History;
 use super::jobs::Jobs;
-use super::jumps::JumpChain;
 use super::list::List;
 use super::objects::{BuildTask, create_object};
 
@@ -23,7 +22,6 @@ pub(crate) type ReadFailure = (FileName, HistoryError);
 pub(crate) fn build_object(
     jobs: &Jobs,
     history: &History,
-    jumps: &JumpChain,
     staged: [Option<VersionId>; 2],
     name: HistoryObject,
 ) -> Option<BuildTask<ReadFailure>> {
@@ -46,10 +44,6 @@ pub(crate) fn build_object(
         }
         HistoryObject::Snapshot(version) if is_known(version) => {
             jobs.spawn_disk(move |disk| read_file(disk, FileName::new(version, FileKind::Snapshot)).map(create_object))
-        }
-        HistoryObject::Jumps { last } if history.get_entry(last).is_some() => {
-            let jumps = jumps.clone();
-            jobs.spawn_disk(move |_| Ok(create_object(jumps.encode_until(last))))
         }
         _ => return None,
     })
@@ -97,8 +91,6 @@ impl VerifiedFile {
 pub(crate) struct VerifiedObject {
     pub certificates: Vec<CertifiedManifest>,
     pub files: Vec<VerifiedFile>,
-    /// The version number that a [`HistoryObject::Jumps`] names, and the jumps that lead to it.
-    pub jumps: Option<(u64, JumpChain)>,
 }
 
 /// Checks that `bytes` are the object `name`. `versions` are those of a [`HistoryObject::Deltas`].
@@ -136,7 +128,6 @@ fn verify_object(
             }
             check_field(first, "size", rest.is_empty())?;
         }
-        HistoryObject::Jumps { last } => contents.jumps = Some((last, JumpChain::decode(trust, &bytes)?)),
         HistoryObject::Snapshot(id) => {
             let file = VersionFile::decode_version(trust, FileKind::Snapshot, id, &bytes)?;
             let list = Some(List::from_snapshot(trust, &file)?);
@@ -172,7 +163,6 @@ impl Transfer {
                 HistoryObject::DELTA_BATCH_SIZE + get_max_delta_size(geometry) + file_overhead,
                 list_versions(history, first, last)?,
             ),
-            HistoryObject::Jumps { .. } => (HistoryObject::MAX_JUMP_COUNT * CertifiedManifest::MAX_SIZE, Vec::new()),
             HistoryObject::Snapshot(_) => (get_max_snapshot_size(geometry) + file_overhead, Vec::new()),
         };
         let download = Download::new(encode(&name), max_size);

@@ -33,6 +33,8 @@ struct Member {
     status: WorkerStatus,
     request: Option<FreshnessRequest>,
     oldest_used_number: Option<u64>,
+    /// The last [`HighestVersion`] of the member, once it has sent one.
+    known_version: Option<VersionId>,
 }
 
 /// What a store that has caught up tells the members of its cells.
@@ -54,8 +56,6 @@ pub(super) struct Cells {
     nodes_by_link: BTreeMap<usize, NodeId>,
     /// The oldest valid version that the clients of a responsive frontend use, as of the last tick.
     oldest_used_number: Option<u64>,
-    /// The highest [`HighestVersion`] that a member has sent.
-    pub highest_number: u64,
 }
 
 impl Cells {
@@ -80,7 +80,6 @@ impl Cells {
             members: BTreeMap::new(),
             nodes_by_link: BTreeMap::new(),
             oldest_used_number: None,
-            highest_number: 0,
         };
         cells.set_topology(topology);
         Ok(cells)
@@ -121,6 +120,7 @@ impl Cells {
                     status: WorkerStatus::default(),
                     request: None,
                     oldest_used_number: None,
+                    known_version: None,
                 }
             });
         }
@@ -145,8 +145,7 @@ impl Cells {
                         VersionUse::decode_frame(body).ok().and_then(|frame| frame.oldest_number);
                 }
                 HighestVersion::KIND => {
-                    let number = HighestVersion::decode_frame(body).map_or(0, |frame| frame.number);
-                    self.highest_number = self.highest_number.max(number);
+                    member.known_version = HighestVersion::decode_frame(body).ok().map(|frame| frame.version);
                 }
                 FreshnessRequest::KIND => {
                     let Ok(request) = FreshnessRequest::decode_frame(body) else { continue };
@@ -209,6 +208,11 @@ impl Cells {
         let members = self.members.iter();
         members
             .filter(move |(node, member)| node.role == role && self.links.get_silence(member.link_index, now) < timeout)
+    }
+
+    /// Returns each member with the newest saved version that it knows of, or with `None` until it has sent that.
+    pub fn iter_known_versions(&self) -> impl Iterator<Item = (NodeId, Option<VersionId>)> {
+        self.members.iter().map(|(&node, member)| (node, member.known_version))
     }
 
     pub fn count_responsive(&self, role: Role, now: Now) -> usize {

@@ -43,16 +43,6 @@ impl Assignments {
         versions
     }
 
-    /// Returns the oldest live version that a jump separates from `base`, if a store lists `base` too. A store lists
-    /// too few versions for consecutive numbers to be that far apart.
-    pub fn find_version_after_jump(&self, base: VersionId) -> Option<VersionId> {
-        let max_consecutive_number = base.number.saturating_add(SliceAssignment::MAX_PATCH_BASE_COUNT as u64);
-        let has_base =
-            |source: &&SliceAssignment| source.live.contains(&base) || source.patch_bases.contains(&base.get_key());
-        let target = self.get_live_versions().into_iter().rfind(|id| id.number > max_consecutive_number)?;
-        self.iter_sources().filter(has_base).any(|source| source.live.contains(&target)).then_some(target)
-    }
-
     /// Returns whether a store serves the patches from `base` to `target`.
     pub fn has_patches(&self, base: VersionId, target: VersionId) -> bool {
         self.iter_sources().any(|source| {

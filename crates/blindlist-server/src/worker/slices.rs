@@ -59,7 +59,8 @@ pub(super) struct SliceSet {
     /// It has the lanes whenever it has a target, so that a new version never waits for a whole slice.
     patch_transfer: Transfer,
     slice_transfer: Transfer,
-    requested_jump_patches: Option<ObjectName>,
+    /// The newest saved version that a store has listed, or that the files have held.
+    highest_version: VersionId,
     load_task: Option<Task<LoadResult>>,
     build_task: Option<Task<BuildResult>>,
     pub maintenance: Maintenance,
@@ -95,7 +96,7 @@ impl SliceSet {
             assignments: Assignments::default(),
             patch_transfer: Transfer::default(),
             slice_transfer: Transfer::default(),
-            requested_jump_patches: None,
+            highest_version: VersionId::default(),
             load_task: Some(load_task),
             build_task: None,
             table_mismatch_count: 0,
@@ -114,9 +115,14 @@ impl SliceSet {
         self.held.as_slice().iter().map(|held| held.id.number).collect()
     }
 
-    /// The newest held version may be unsaved, so its own number does not count.
     pub fn get_highest_version(&self) -> HighestVersion {
-        HighestVersion { number: self.held.as_slice().last().map_or(0, |held| held.id.number.saturating_sub(1)) }
+        HighestVersion { version: self.highest_version }
+    }
+
+    fn record_saved_version(&mut self, version: VersionId) {
+        if version.number > self.highest_version.number {
+            self.highest_version = version;
+        }
     }
 
     pub fn get_missing_size(&self) -> u64 {
@@ -131,6 +137,7 @@ impl SliceSet {
     }
 
     pub fn handle_assignment(&mut self, now: Time, store_index: usize, assignment: SliceAssignment) {
+        self.record_saved_version(assignment.live.last().copied().unwrap_or_default());
         self.assignments.set_assignment(now, store_index, assignment);
     }
 
@@ -190,16 +197,6 @@ impl SliceSet {
         Some(ObjectName::SlicePatches { base: bases.min_by_key(|base| base.number.abs_diff(target.number))?, target })
     }
 
-    /// No store vouches for a version before a jump, so the patches up to the jump precede later updates.
-    ///
-    /// A store keeps them when a later update replaces the table, but no longer lists them. It may also lack them, so
-    /// they are returned only once.
-    fn select_jump_patches(&mut self) -> Option<ObjectName> {
-        let base = self.held.as_slice().last()?.id;
-        let name = ObjectName::SlicePatches { base, target: self.assignments.find_version_after_jump(base)? };
-        (self.requested_jump_patches.replace(name) != Some(name)).then_some(name)
-    }
-
     fn can_download_table(&self, target: VersionId, assigned: &[VersionId]) -> bool {
         self.assignments.has_slices(target) && self.held.has_room_for_table(target, assigned)
     }
@@ -211,8 +208,7 @@ impl SliceSet {
         let is_stalled = |transfer: &Transfer| now - transfer.last_progress > timeout;
         let is_slice_stalled = is_stalled(&self.slice_transfer) || self.slice_transfer.fetcher.get_missing_size() == 0;
         if self.patch_transfer.fetcher.get_name().is_none() || is_stalled(&self.patch_transfer) {
-            let name =
-                self.select_jump_patches().or_else(|| missing.iter().find_map(|&target| self.select_patches(target)));
+            let name = missing.iter().find_map(|&target| self.select_patches(target));
             self.set_target(now, true, name);
         }
         let needs_table =
@@ -287,7 +283,13 @@ impl SliceSet {
         if let Some(LoadResult { table, error }) = Task::take_finished(&mut self.load_task) {
             error.inspect(|error| self.maintenance.report_disk_error("read", error));
             self.maintenance.stored = table.as_ref().map(|&(_, stored)| stored);
-            table.into_iter().for_each(|(version, _)| self.held.insert_version(version));
+            if let Some((version, _)) = table {
+                // A first version may be from a seed file that is never saved.
+                if version.has_parent() {
+                    self.record_saved_version(version.id);
+                }
+                self.held.insert_version(version);
+            }
         }
         match Task::take_finished(&mut self.build_task) {
             Some(BuildResult::Slice(label, slice)) => self.add_slice(*label, *slice),

@@ -175,6 +175,10 @@ impl Table {
 }
 
 impl VersionSlices {
+    pub fn has_parent(&self) -> bool {
+        self.manifest.as_ref().is_some_and(|manifest| manifest.parent.number > 0)
+    }
+
     /// Returns the base version of a new table.
     pub fn create_table(format: TableFormat, label: VersionLabel, slices: Vec<Slice>) -> Arc<Self> {
         let coded_slices = slices.iter().filter(|_| !format.has_whole_rows);

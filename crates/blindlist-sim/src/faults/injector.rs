@@ -3,10 +3,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use blindlist_protocol::Role;
+use blindlist_protocol::{HistoryCertificate, Role};
 use blindlist_runtime::simulation::{Crash, DiskImage, HostId, HostState, NetworkConditions};
 use blindlist_runtime::{Disk, Random, Time};
-use blindlist_server::SEED_FILE_NAME;
+use blindlist_server::{SEED_FILE_NAME, write_next_history};
 
 use super::flood::Flood;
 use super::{DiskFault, Fault, HostFault};
@@ -37,8 +37,6 @@ pub(crate) struct Injector {
     /// The disks and the prefilter files from before the last restore.
     abandoned_disks: BTreeMap<HostId, DiskImage>,
     abandoned_mirror: DiskImage,
-    /// The publishers that have an abandoned disk. An operator erases it once the process has refused it.
-    returned_hosts: BTreeSet<HostId>,
     /// For each host, the version files that were durable and intact until a fault destroyed them.
     destroyed_copies: BTreeMap<HostId, BTreeSet<String>>,
     /// The hosts that have lost data, each with the file that was damaged, until they have restored it.
@@ -64,7 +62,6 @@ impl Injector {
             backups: BTreeMap::new(),
             abandoned_disks: BTreeMap::new(),
             abandoned_mirror: DiskImage::new(),
-            returned_hosts: BTreeSet::new(),
             destroyed_copies: BTreeMap::new(),
             damage: BTreeMap::new(),
             numbers_before_damage: BTreeMap::new(),
@@ -133,17 +130,24 @@ impl Injector {
         self.backups = cluster.list_hosts().into_iter().map(copy_disk).collect();
     }
 
-    /// Stops every store and publisher, and leaves only `seed_file` on their disks.
-    pub fn restore_replicas(&mut self, cluster: &mut Cluster, seed_file: &[u8]) {
+    /// Stops every store and publisher, and leaves only `seed_file` and `certificate` on their disks.
+    pub fn restore_replicas(&mut self, cluster: &mut Cluster, seed_file: &[u8], certificate: &HistoryCertificate) {
         self.abandoned_mirror = cluster.environment.filter_disk.get_image();
         for host in cluster.find_servers(|node| matches!(node.role, Role::Store | Role::Publisher)) {
             cluster.world.crash_host(host, Crash::Kill);
             let disk = cluster.world.get_disk(host);
             self.abandoned_disks.insert(host, disk.get_image());
             disk.wipe();
-            disk.save_file(SEED_FILE_NAME, &[seed_file]).expect("the disk has no active fault");
+            let written =
+                disk.save_file(SEED_FILE_NAME, &[seed_file]).and_then(|()| write_next_history(&**disk, certificate));
+            written.expect("the disk has no active fault");
         }
         cluster.environment.filter_disk.wipe();
+    }
+
+    /// Returns whether `host` has a disk from before a restore.
+    pub fn has_abandoned_disk(&self, host: HostId) -> bool {
+        self.abandoned_disks.contains_key(&host)
     }
 
     /// Returns whether a fault destroyed the file `name` on `host` while it was durable and intact.
@@ -220,10 +224,7 @@ impl Injector {
         match fault {
             DiskFault::Current => return,
             DiskFault::Backup => disk.restore_image(&self.backups[&host]),
-            DiskFault::Abandoned => {
-                self.returned_hosts.extend(cluster.list_role(Role::Publisher).contains(&host).then_some(host));
-                disk.restore_image(&self.abandoned_disks[&host]);
-            }
+            DiskFault::Abandoned => disk.restore_image(&self.abandoned_disks[&host]),
             DiskFault::Empty => disk.wipe(),
             DiskFault::Old => disk.restore_image(&choose(&mut *self.random, &self.images[&host])),
             DiskFault::Corrupt => {
@@ -279,9 +280,6 @@ impl Injector {
     }
 
     fn supervise_host(&mut self, cluster: &mut Cluster, host: HostId) {
-        if cluster.get_exit_reason(host).is_some() && self.returned_hosts.remove(&host) {
-            cluster.world.get_disk(host).wipe();
-        }
         let has_fault = |condition: fn(HostFault) -> bool| self.iter_host_faults(host).any(condition);
         if cluster.world.get_state(host) != HostState::Down {
             if has_fault(|fault| fault == HostFault::Suspend) {

@@ -54,7 +54,7 @@ fn crash_at_any_disk_operation_loses_no_saved_version() {
             let was_saved = cluster.get_newest_number() == 2;
             (0..=PUBLISHER).for_each(|host| cluster.world.restart_host(host, crash));
             let outcome = cluster.publish(changes);
-            let parent_number = cluster.get_number_before_jump(outcome.version);
+            let parent_number = cluster.get_parent_number(outcome.version);
             assert!(!was_saved || (parent_number, outcome.added) == (2, 0), "operation_count={operation_count}");
             cluster.check_history(&[A[1], B[2]]);
         }

@@ -60,6 +60,8 @@ pub struct Cluster {
     pub save_times: BTreeMap<u64, blindlist_runtime::Time>,
     /// Whether the test has made a second history with the same numbers.
     pub allows_repeated_numbers: bool,
+    /// The serial of the last declared restore, or 0.
+    pub history_serial: u16,
     replica_count: usize,
 }
 
@@ -84,6 +86,7 @@ impl Cluster {
             certificate_names: BTreeMap::new(),
             save_times: BTreeMap::new(),
             allows_repeated_numbers: false,
+            history_serial: 0,
             filter_executor: Rc::default(),
             replica_count: nodes.len(),
         };
@@ -256,25 +259,10 @@ impl Cluster {
         versions.iter().find(|version| version.id().number == number).unwrap().manifest().clone()
     }
 
-    /// Returns the parent's number of the saved version `number`, whose own number may have jumped.
+    /// Returns the parent's number of the saved version `number`.
     pub fn get_parent_number(&self, number: u64) -> u64 {
         let host = STORES.into_iter().find(|&host| self.list_numbers(host).contains(&number));
         self.get_manifest(host.unwrap(), number).parent.number
-    }
-
-    /// Checks that the parent of the saved version `number` is a jump without changes, and returns that jump's parent.
-    #[track_caller]
-    pub fn get_number_before_jump(&self, number: u64) -> u64 {
-        let get_manifest = |number| {
-            self.get_manifest(
-                STORES.into_iter().find(|&host| self.list_numbers(host).contains(&number)).unwrap(),
-                number,
-            )
-        };
-        let jump = get_manifest(self.get_parent_number(number));
-        assert!(is_start_number(jump.number) && number == jump.number + 1, "number={number} parent={}", jump.number);
-        assert_eq!(jump.roots, get_manifest(jump.parent.number).roots, "version {} has changes", jump.number);
-        jump.parent.number
     }
 
     pub fn list_file_names(&self, host: HostId, suffix: &str) -> Vec<String> {

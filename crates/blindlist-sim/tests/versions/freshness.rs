@@ -253,10 +253,12 @@ fn other_operator_does_not_make_a_store_forget_its_receipt() {
     cluster.run_for(12 * SECOND);
     assert_eq!([A[0], B[0]].map(|host| cluster.get_status(host).unwrap().saved_version), [Some(1), Some(2)]);
     cluster.crash_hosts(&A);
-    let current = Some(CurrentVersion { version: cluster.get_manifest(A[0], 1).compute_id(), age_ms: 0 });
+    let version = cluster.get_manifest(A[0], 1).compute_id();
+    let (current, saved_key) = (Some(CurrentVersion { version, age_ms: 0 }), version.get_key());
     for index in 0..B.len() {
         let (probe, _) = cluster.replace_store_of_b(index);
-        let report = ReplicaReport { saved: 1, recovery: Recovery::CaughtUp, current, ..ReplicaReport::default() };
+        let report =
+            ReplicaReport { saved: 1, saved_key, recovery: Recovery::CaughtUp, current, ..ReplicaReport::default() };
         cluster.with_probe(probe, |probe| probe.report = Some(report));
     }
     cluster.start_hosts(&[A[0]]);

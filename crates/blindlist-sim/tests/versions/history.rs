@@ -134,7 +134,7 @@ fn history_outlives_the_keys_that_signed_it() {
     cluster.start_hosts(&STORES);
     // Only operator A vouches for the expired ballot, so the new publisher does not complete it.
     let number = cluster.publish(create_upserts(10..15, "new keys")).version;
-    assert_eq!(cluster.get_number_before_jump(number), 1);
+    assert_eq!(cluster.get_parent_number(number), 1);
     cluster.check_history(&STORES);
 }
 

@@ -33,7 +33,8 @@ fn false_claims_and_false_data_delay_no_version() {
     let mut cluster = Cluster::start(&create_spec(), 1);
     cluster.publish(create_upserts(0..1000, "large"));
     let (probe, _) = cluster.replace_store_of_b(0);
-    let claims = [(u64::MAX, (1, u64::MAX)), (u64::MAX, (u64::MAX, u64::MAX)), (1000, (0, 1)), (0, (5, 3))];
+    let claims =
+        [(u64::MAX, (1, u64::MAX)), (u64::MAX, (u64::MAX, u64::MAX)), (1000, (0, 1)), (0, (5, 3)), (1, (1, 1))];
     for (saved, snapshots) in claims {
         cluster.with_probe(probe, |probe| {
             let (recovery, snapshots) = (Recovery::CaughtUp, Some(snapshots));
@@ -50,20 +51,21 @@ fn false_claims_and_false_data_delay_no_version() {
 #[test]
 fn forged_and_expired_ballots_fence_and_stage_nothing() {
     let mut cluster = Cluster::start(&create_spec(), 2);
+    let saved_key = cluster.get_manifest(A[0], 1).compute_id().get_key();
     let (probe, store_secret) = cluster.replace_store_of_b(0);
     let create_secret = |not_after| generate_publisher_secret(&cluster, not_after);
     let version = Some(VersionId { number: 2, digest: Digest::default() });
-    let ballot = Ballot { deployment: cluster.trust.deployment_id(), epoch: u64::MAX, version };
+    let ballot = Ballot { history_id: cluster.trust.deployment_id(), epoch: u64::MAX, version };
     let ballots = [
         Delegated::sign(ballot, &store_secret),
-        Delegated::sign(Ballot { deployment: Digest::default(), ..ballot }, &create_secret(u64::MAX)),
+        Delegated::sign(Ballot { history_id: Digest::default(), ..ballot }, &create_secret(u64::MAX)),
         Delegated::sign(ballot, &create_secret(START_UNIX_SECONDS - 1)),
     ];
     let epoch = cluster.get_publisher_status(PUBLISHER).unwrap().epoch;
     for ballot in ballots {
         let (promise, staged) = (Some(ballot.clone()), Some(ballot));
         cluster.with_probe(probe, |probe| {
-            probe.report = Some(ReplicaReport { promise, staged, saved: 1, ..Default::default() })
+            probe.report = Some(ReplicaReport { promise, staged, saved: 1, saved_key, ..Default::default() })
         });
         cluster.run_for(SECOND);
         for peer_index in 0..5 {
@@ -78,6 +80,7 @@ fn forged_and_expired_ballots_fence_and_stage_nothing() {
 #[test]
 fn other_operators_receipts_do_not_replace_the_own_quorum() {
     let mut cluster = Cluster::start(&create_spec(), 3);
+    let saved_key = cluster.get_manifest(A[0], 1).compute_id().get_key();
     let probes = [0, 1].map(|index| cluster.replace_store_of_b(index));
     cluster.crash_hosts(&[A[1], A[2]]);
     cluster.submit_changes(PUBLISHER, Vec::new());
@@ -88,8 +91,13 @@ fn other_operators_receipts_do_not_replace_the_own_quorum() {
         cluster.with_probe(probe, |probe| {
             let receipt =
                 Some(Delegated::sign(Receipt { version, incarnation: probe.links.local_incarnation() }, &secret));
-            probe.report =
-                Some(ReplicaReport { receipt, saved: 1, recovery: Recovery::CaughtUp, ..Default::default() });
+            probe.report = Some(ReplicaReport {
+                receipt,
+                saved: 1,
+                saved_key,
+                recovery: Recovery::CaughtUp,
+                ..Default::default()
+            });
         });
     }
     cluster.run_for(3 * SECOND);
@@ -120,6 +128,7 @@ fn mutated_reports_are_dropped_or_harmless() {
 #[test]
 fn withheld_proposal_of_an_earlier_publisher_blocks_nothing() {
     let mut cluster = Cluster::start(&create_spec(), 5);
+    let saved_key = cluster.get_manifest(A[0], 1).compute_id().get_key();
     let (probe, _) = cluster.replace_store_of_b(0);
     cluster.world.partition_both_ways(&[PUBLISHER], &STORES);
     cluster.submit_changes(PUBLISHER, create_upserts(500..501, "withheld"));
@@ -127,7 +136,7 @@ fn withheld_proposal_of_an_earlier_publisher_blocks_nothing() {
     let ReplicaReport { promise, staged, snapshots, .. } = cluster.get_message(probe, PUBLISHER - 1).unwrap();
     assert!(staged.is_some());
     cluster.with_probe(probe, |probe| {
-        probe.report = Some(ReplicaReport { promise, staged, snapshots, saved: 1, ..Default::default() })
+        probe.report = Some(ReplicaReport { promise, staged, snapshots, saved: 1, saved_key, ..Default::default() })
     });
     cluster.wipe_hosts(&[PUBLISHER]);
     cluster.world.heal_partitions();
@@ -139,6 +148,7 @@ fn withheld_proposal_of_an_earlier_publisher_blocks_nothing() {
 fn expired_publisher_key_and_one_store_stop_neither_operator() {
     for epoch in [u64::MAX, get_last_epoch(START_UNIX_SECONDS + STOLEN_KEY_SECONDS)] {
         let mut cluster = Cluster::start(&create_spec(), 6);
+        let saved_key = cluster.get_manifest(A[0], 1).compute_id().get_key();
         let (probe, _) = cluster.replace_store_of_b(0);
         let secret = generate_publisher_secret(&cluster, START_UNIX_SECONDS + STOLEN_KEY_SECONDS);
         cluster.run_for(SECOND * (STOLEN_KEY_SECONDS as u32 + 1));
@@ -149,8 +159,13 @@ fn expired_publisher_key_and_one_store_stop_neither_operator() {
         let report: ReplicaReport = cluster.get_message(probe, A[0]).unwrap();
         let ballot = Some(Delegated::sign(Ballot { epoch, ..*report.staged.unwrap().get_unverified() }, &secret));
         cluster.with_probe(probe, |probe| {
-            probe.report =
-                Some(ReplicaReport { promise: ballot.clone(), staged: ballot, saved: 1, ..Default::default() })
+            probe.report = Some(ReplicaReport {
+                promise: ballot.clone(),
+                staged: ballot,
+                saved: 1,
+                saved_key,
+                ..Default::default()
+            })
         });
         cluster.run_for(SECOND);
         cluster.world.heal_partitions();
@@ -168,7 +183,7 @@ fn publisher_with_a_longer_delegation_exceeds_every_epoch_of_a_stolen_key() {
     let (probe, _) = cluster.replace_store_of_b(0);
     let secret = generate_publisher_secret(&cluster, not_after);
     for epoch in [get_last_epoch(not_after), u64::MAX] {
-        let ballot = Ballot { deployment: cluster.trust.deployment_id(), epoch, version: None };
+        let ballot = Ballot { history_id: cluster.trust.deployment_id(), epoch, version: None };
         let promise = Some(Delegated::sign(ballot, &secret));
         cluster.with_probe(probe, |probe| probe.report = Some(ReplicaReport { promise, ..Default::default() }));
         cluster.run_for(SECOND);

@@ -6,6 +6,7 @@ use blindlist_runtime::simulation::HostId;
 
 use crate::cluster::*;
 use crate::freshness::{FRESHNESS_MS, list_validities_ms, start_spec_with_frontend, start_with_frontend};
+use crate::restores::REPLICAS;
 
 /// Returns the validity that a frontend derives for version `number`: the second highest of the three grants.
 fn get_quorum_validity_ms(cluster: &Cluster, frontend: HostId, number: u64) -> u32 {
@@ -132,13 +133,16 @@ fn restart_of_every_process_vouches_again_within_seconds() {
     assert_eq!(get_quorum_validity_ms(&cluster, frontend, cluster.get_newest_number()), FRESHNESS_MS);
 }
 
-/// This is outside the assumption of P3: no process has seen version 2, so it is lost. Its number must not return.
+/// This is outside the assumption of P3: no process has seen the lost version. Its number must not return.
 #[test]
-fn old_copies_of_every_disk_reuse_no_number() {
+fn old_copies_of_every_disk_reuse_no_number_once_their_restore_is_declared() {
     let mut cluster = Cluster::start(&create_spec(), 8);
     for _ in 0..3 {
-        roll_back_hosts(&mut cluster, &[0, 1, 2, 3, 4, 5, PUBLISHER], |cluster| _ = cluster.publish_versions(1));
+        let backup = cluster.export_backup();
+        roll_back_hosts(&mut cluster, &REPLICAS, |cluster| _ = cluster.publish_versions(1));
         let lost_number = cluster.get_newest_number();
+        cluster.declare_restore(&backup, &REPLICAS);
+        cluster.start_hosts(&REPLICAS);
         assert!(cluster.publish(Vec::new()).version > lost_number);
     }
 }

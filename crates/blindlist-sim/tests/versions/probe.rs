@@ -21,10 +21,11 @@ pub struct Probe {
     pub links: PeerLinks,
     schedule: Schedule,
     role: Role,
+    history_id: Digest,
     lanes: Vec<LaneSender>,
     /// A frame that is sent in every tick.
     pub frame: Option<(u8, Vec<u8>)>,
-    /// Sent in every tick with a new sequence number.
+    /// Sent in every tick with a new sequence number, as a report of history 0.
     pub report: Option<ReplicaReport>,
     /// The answer to every lane request.
     pub served_object: Option<Object>,
@@ -58,7 +59,7 @@ impl Node for Probe {
                 }
                 self.frame.iter().for_each(|(kind, body)| assert!(writer.push_bytes(*kind, body)));
                 if let Some(report) = self.report.clone() {
-                    ReplicaReport { sequence, ..report }.write_frame(writer);
+                    ReplicaReport { sequence, history_id: self.history_id, ..report }.write_frame(writer);
                 }
                 for name in &self.requested_objects {
                     Download::new(encode(name), 1 << 26).write_request(writer, peer_index, 100);
@@ -104,6 +105,7 @@ impl Cluster {
                 links: PeerLinks::new(node.into(), identity, prologue, trust.clone(), context.random, 0, peers.clone()),
                 schedule: Schedule::new(context.now.time, INTERVAL),
                 role: node.role,
+                history_id: trust.deployment_id(),
                 lanes: peers.iter().map(|_| LaneSender::new()).collect(),
                 frame: None,
                 report: None,

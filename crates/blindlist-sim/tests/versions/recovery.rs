@@ -243,7 +243,7 @@ fn old_disk_at_each_operator_neither_serves_nor_replaces_a_saved_version() {
     assert!(!cluster.run_until(8 * SECOND, |cluster| cluster.is_caught_up(A[0]) || cluster.is_caught_up(B[0])));
     cluster.start_hosts(&[A[2], B[2]]);
     let number = cluster.wait_for_outcome(PUBLISHER).unwrap().version;
-    assert_eq!(cluster.get_number_before_jump(number), 2);
+    assert_eq!(cluster.get_parent_number(number), 2);
     cluster.record_confirmation(number, changes);
     cluster.check_history(&STORES);
 }

@@ -84,7 +84,8 @@ fn renewal_does_not_wait_for_the_least_interval_but_has_its_own_and_starves_no_p
 fn one_store_that_reports_no_current_version_causes_no_renewal() {
     let (mut cluster, _) = start_spec_with_frontend(create_spec(), 5);
     let (probe, _) = cluster.replace_store_of_b(0);
-    let report = ReplicaReport { saved: 1, recovery: Recovery::CaughtUp, ..ReplicaReport::default() };
+    let saved_key = cluster.get_manifest(A[0], 1).compute_id().get_key();
+    let report = ReplicaReport { saved: 1, saved_key, recovery: Recovery::CaughtUp, ..ReplicaReport::default() };
     cluster.with_probe(probe, |probe| probe.report = Some(report));
     cluster.run_for(5 * SECOND);
     assert_eq!(cluster.get_newest_number(), 1);

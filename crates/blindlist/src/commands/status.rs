@@ -141,7 +141,8 @@ fn describe_details(report: &StatusReport) -> Vec<String> {
 }
 
 fn describe_role(role: &RoleReport, cause: Option<NotReadyCause>) -> Vec<String> {
-    let mut notes = Vec::new();
+    let conflict = role.get_replica().and_then(|replica| replica.history_conflict);
+    let mut notes = Vec::from_iter(conflict.map(|conflict| conflict.to_string()));
     match role {
         RoleReport::Frontend(report) => {
             notes.push(format!("{}/{} clients", report.lease_count, report.lease_capacity));

@@ -85,6 +85,8 @@ fn add_replica_metrics(metrics: &mut Metrics, status: &ReplicaStatus) {
     metrics.add_gauge("list_records", "The records of the newest saved version").set_count(status.record_count);
     metrics.add_gauge("max_records", "The capacity of the newest saved version's table").set_count(status.max_records);
     metrics.add_gauge("loaded_version", "The newest saved version that the data directory held at the start, or 0").set_value(status.loaded_version.map(|number| number as f64));
+    metrics.add_gauge("history_serial", "The serial of the last restore that the node has followed, or 0").set_count(status.history_serial);
+    metrics.add_gauge("history_conflict", "1 while publication is stopped because the history lacks a saved version").set_count(status.history_conflict.is_some());
     metrics.add_gauge("versions_behind", "Saved versions that the node has yet to apply").set_count(status.versions_behind);
     metrics.add_counter("damaged_files", "Files that were missing, unreadable or corrupt").set_count(status.damaged_file_count);
 }

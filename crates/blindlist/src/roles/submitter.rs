@@ -22,6 +22,7 @@ fn convert_error(error: PublishError) -> Failure {
     match error {
         PublishError::Interrupted
         | PublishError::SeedRequired
+        | PublishError::HistoryConflict(_)
         | PublishError::CorruptMemory
         | PublishError::QueueFull { .. } => Failure::Unavailable(error.to_string()),
         _ => Failure::Refused(error.to_string()),

@@ -1,7 +1,5 @@
 //! The commands of a backup and a restore either have their effect or fail.
 
-use blindlist_protocol::get_restore_prefix;
-
 use crate::harness::wait_until;
 use crate::rehearsal::{Rehearsal, get_commands};
 
@@ -10,8 +8,7 @@ const ERASE_DATA: &str = "for party in publisher a b; do erase_data $party; done
 const PUSH_BACKUP: &str = "blindlist init push --dir a/g1 --seed publisher/g1/public/backup.seed >&2";
 
 fn restore_without_erasing(rehearsal: &Rehearsal) {
-    let outcome =
-        rehearsal.run_script(&format!("erase_data() {{ :; }}\n{}", get_commands("Restore"))).expect_exit_code(0);
+    let outcome = rehearsal.run_script(get_commands("Restore")).expect_exit_code(0);
     assert_eq!(outcome.stderr.matches("took the seed file").count(), 7, "{outcome:?}");
     let export = rehearsal.run_script(&format!("blindlist export {PUBLISHER}")).expect_exit_code(0);
     assert_eq!(export.stdout.lines().count(), 5000);
@@ -34,24 +31,47 @@ fn empty_nodes_start_no_list_and_take_the_backup_beside_other_files() {
     restore_without_erasing(&rehearsal);
 }
 
+fn publish_version(rehearsal: &Rehearsal) -> u64 {
+    let script = format!("blindlist publish {PUBLISHER} --update <(echo new.example)");
+    let report: serde_json::Value = rehearsal.run_script(&script).expect_exit_code(0).parse_lines().remove(0);
+    report["version"].as_u64().unwrap()
+}
+
 #[test]
-fn second_first_version_of_a_generation_is_numbered_above_the_lost_versions() {
+fn second_first_version_continues_above_the_lost_versions_once_its_restore_is_declared() {
     let rehearsal = Rehearsal::start("");
-    let publish_version = || {
-        let script = format!("blindlist publish {PUBLISHER} --update <(echo new.example)");
-        let report: serde_json::Value = rehearsal.run_script(&script).expect_exit_code(0).parse_lines().remove(0);
-        report["version"].as_u64().unwrap()
-    };
-    let lost_number = publish_version();
-    rehearsal.run_script(ERASE_DATA).expect_exit_code(0);
-    let outcome = rehearsal.run_sections(&["Sign the first version", "Start the servers"]);
-    let (_, text) = outcome.stderr.split_once("signed version ").unwrap();
-    let signed_number: u64 = text.split(' ').next().unwrap().parse().unwrap();
-    assert!(
-        get_restore_prefix(signed_number) >= get_restore_prefix(lost_number),
-        "lost_number={lost_number} {outcome:?}"
+    assert_eq!(publish_version(&rehearsal), 2);
+    let script = format!(
+        "{ERASE_DATA}
+        print_list | on_host publisher blindlist init seed --dir g1 --list - >publisher/g1/public/backup.seed"
     );
-    assert!(lost_number > 1 << 32 && publish_version() >= lost_number + (1 << 15), "lost_number={lost_number}");
+    rehearsal.run_script(&script).expect_exit_code(0);
+    rehearsal.run_sections(&["Restore"]);
+    assert_eq!(publish_version(&rehearsal), (128 << 40) + 1);
+}
+
+#[test]
+fn restore_needs_all_three_signatures_and_consent_to_the_loss_of_later_versions() {
+    let rehearsal = Rehearsal::start("");
+    publish_version(&rehearsal);
+    rehearsal.run_sections(&["Back up"]);
+    let lost_number = publish_version(&rehearsal);
+    let request = "blindlist init restore --dir publisher/g1 --seed publisher/g1/public/backup.seed";
+    let push = PUSH_BACKUP.replace("a/g1", "publisher/g1");
+    rehearsal.run_script(&push).expect_error("no restore of it is declared");
+    rehearsal.run_script(request).expect_error(&format!("publisher-0 has version {lost_number}"));
+
+    let sign = "blindlist init restore --dir publisher/g1 --root-key publisher/offline/root.toml";
+    rehearsal.run_script(&format!("{request} --discard-later-versions; {sign}")).expect_exit_code(0);
+    rehearsal.run_script(sign).expect_error("this root key has signed serial 128");
+    rehearsal.run_script(&push).expect_error("a-restore.toml is missing");
+    assert_eq!(publish_version(&rehearsal), lost_number + 1);
+
+    // The publisher's root has used serial 128, and the data directories stay.
+    let options = "restore_options='--serial 129 --discard-later-versions'";
+    rehearsal.run_script(&format!("{options}\n{}", get_commands("Restore"))).expect_exit_code(0);
+    assert_eq!(publish_version(&rehearsal), (129 << 40) + 1);
+    assert!(rehearsal.get_path("a/data/g1/a-store-0/data/abandoned-before-129").is_dir());
 }
 
 #[test]

@@ -3,6 +3,9 @@
 //! Operator A has three correct stores, one of which may lose its disk. Operator B is either malicious, and reports
 //! whatever lets A's stores and the publishers proceed, or correct, with stores that act in unison. Any report that a
 //! store has ever sent may be the latest that a receiver has, which covers loss, delay, partitions and crashes.
+//! [`restores`] takes the result as one step, and explores several numbers and histories.
+
+mod restores;
 
 use std::collections::BTreeSet;
 

@@ -7,7 +7,7 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use blindlist_api::ProcessName;
 use blindlist_deploy::config::{AgentFile, read_toml};
 use blindlist_launcher::LocalCluster;
@@ -16,6 +16,7 @@ use blindlist_service::ProcessState;
 use clap::Subcommand;
 
 use self::creation::CreationArguments;
+use super::init::describe_restore;
 use crate::capacity::check_link_cpus;
 use crate::output::{print_line, print_progress};
 use blindlist_agent::FIND_PATH;
@@ -70,6 +71,18 @@ pub enum Command {
         /// Start only these processes, such as a-worker-0
         #[arg(value_name = "NAME")]
         names: Vec<ProcessName>,
+    },
+    /// Declare a restore while the stores and publishers are stopped; their next start begins the new history
+    Restore {
+        /// The cluster directory
+        #[arg(long)]
+        dir: PathBuf,
+        /// The backup, from `export --seed-file` [default: the newest version in the stores' directories]
+        #[arg(long, value_name = "FILE")]
+        seed: Option<PathBuf>,
+        /// Restore it although a store or publisher has a later version
+        #[arg(long)]
+        discard_later_versions: bool,
     },
     /// Stop the processes; the data stays
     Down {
@@ -136,6 +149,15 @@ pub fn run(command: Command) -> Result<ExitCode> {
             } else {
                 cluster.wait_until_listening(&started, timeout.get_timeout())?;
             }
+        }
+        Command::Restore { dir, seed, discard_later_versions } => {
+            let cluster = LocalCluster::open(&dir)?;
+            let seed_file = match seed {
+                Some(path) => std::fs::read(&path).with_context(|| format!("cannot read {}", path.display()))?,
+                None => cluster.get_store_directories(None)?.read_seed_file(None)?,
+            };
+            let declaration = cluster.restore_version(&seed_file, discard_later_versions)?;
+            print_line(format_args!("declared {}", describe_restore(&declaration)))?;
         }
         Command::Down { target, names } => {
             let cluster = target.open_cluster()?;

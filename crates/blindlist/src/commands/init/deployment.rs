@@ -114,7 +114,8 @@ pub fn push_site(site: &Site, arguments: PushArguments) -> Result<()> {
     } else {
         print_progress(format_args!("creating only keys; the configuration needs {awaited_files:?}"));
     }
-    let seed_version = arguments.seed.as_deref().map(|path| read_seed_version(site, path)).transpose()?;
+    let seed_version =
+        arguments.seed.as_deref().map(|path| read_seed_version(site, plan.file.party, path)).transpose()?;
     let key_mode = if arguments.rotate { KeyMode::Rotate } else { KeyMode::Keep };
     let hosts = plan.group_by_host(|node| nodes.contains(&node));
     let results = map_in_parallel(&hosts, |(host, nodes)| {

@@ -3,6 +3,7 @@
 mod deployment;
 mod key_statements;
 mod pushed_seed;
+mod restore;
 mod seed;
 
 use std::path::PathBuf;
@@ -15,6 +16,7 @@ use blindlist_runtime::read_clock;
 use blindlist_table::MAX_RECORDS;
 use clap::value_parser;
 
+pub use self::restore::describe_restore;
 use super::selection::NodeSelection;
 use super::spec::SpecArguments;
 use crate::output::{print_json, print_line};
@@ -78,6 +80,8 @@ enum InitStep {
     Revoke(key_statements::RevokeArguments),
     /// Offline: create the next root key, and sign it with the present one
     RotateRoot(key_statements::RotateRootArguments),
+    /// Request the restore of a backup, and sign that request offline
+    Restore(restore::Arguments),
     /// Print the lines of site.toml for a further cell, placed like the first one on hosts named HOST-cINDEX
     Cell {
         /// The index of the cell
@@ -168,6 +172,7 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
         InitStep::Sign(arguments) => deployment::sign_site(&site, arguments),
         InitStep::Revoke(arguments) => key_statements::revoke_keys(&site, arguments),
         InitStep::RotateRoot(arguments) => key_statements::rotate_root(&site, arguments),
+        InitStep::Restore(arguments) => restore::declare_restore(&site, arguments),
         InitStep::Cell { index, addresses } => {
             print_line(site.read_plan()?.format_cell_hosts(index, addresses.as_deref())?)
         }

@@ -71,28 +71,17 @@ pub fn write_seed_file(site: &Site, mut arguments: Arguments) -> Result<()> {
         contents.metadata_changes =
             read_feed_state(path, summary).with_context(|| format!("cannot use {}", path.display()))?;
     }
-    // Versions may have followed an earlier seed file, and their numbers must not name this list.
-    let (generation, is_first_seed) = (trust.generation(), site.is_new_generation());
-    let number = if is_first_seed { generation.get_first_version_number() } else { generation.get_clock_number(now) };
-    let bytes = create_seed_file(&trust, &secret, number, contents, &mut OsRandom, now)?;
+    let bytes = create_seed_file(&trust, &secret, 1, contents, &mut OsRandom, now)?;
     let manifest = verify_seed_file(&trust, &bytes, now)?;
     print_progress(format_args!("signed version {} with {} records", manifest.number, manifest.record_count));
     let write_file = |path: &Path| {
         create_file(path, &bytes, PUBLIC_MODE).with_context(|| format!("cannot create {}", path.display()))
     };
-    let record_signature = || -> Result<()> {
-        if is_first_seed {
-            site.remove_new_generation_marker()?;
-        }
-        Ok(())
-    };
     if let Some(path) = &arguments.output {
         write_file(path)?;
-        record_signature()?;
         return print_line(format_args!("wrote {}", path.display()));
     }
     print_bytes(&bytes)?;
-    record_signature()?;
     write_file(&directory.join(SEED_FILE_NAME))
 }
 

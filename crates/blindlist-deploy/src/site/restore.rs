@@ -1,0 +1,93 @@
+//! A site's part in a restore: its request, its root's signature, and the certificate of all three parties.
+
+use std::path::PathBuf;
+
+use blindlist_api::ApiError;
+use blindlist_protocol::{HistoryCertificate, Manifest, NodeId, Party, RestoreDeclaration, Role, Signed};
+
+use super::remote::HostRequest;
+use super::{RootKey, Site, SitePlan, get_site_name};
+use crate::config::{NodeFile, read_toml, replace_toml};
+use crate::{StoredHistory, create_restore_declaration, map_in_parallel};
+
+impl Site {
+    /// Asks the party's stores or publishers what they hold, and writes the request to restore `base`.
+    ///
+    /// The serial is the lowest one that is at least `min_serial` and that the site knows to be unused.
+    pub fn request_restore(
+        &self,
+        plan: &SitePlan,
+        base: &Manifest,
+        min_serial: u16,
+        discards_later_versions: bool,
+    ) -> Result<RestoreDeclaration, ApiError> {
+        let query_host = |(host, nodes): (&str, Vec<NodeId>)| {
+            let request =
+                HostRequest::GetHistories { site_name: get_site_name(&plan.spec).into(), nodes: nodes.clone() };
+            // The command has printed the cause of a failure.
+            let histories = plan.send_request(host, &request, None, nodes.len());
+            nodes.iter().copied().zip(histories.unwrap_or_else(|_| vec![None; nodes.len()])).collect::<Vec<_>>()
+        };
+        let hosts = plan.group_by_host(|node| matches!(node.role, Role::Store | Role::Publisher));
+        let (nodes, trust) = (map_in_parallel(hosts, query_host).concat(), self.read_trust()?.1);
+        let signed_serial =
+            self.read_signed_restore(plan.file.party)?.map_or(0, |signed| signed.get_unverified().serial);
+        let base_serial = u16::try_from(base.get_history_serial()).unwrap_or(u16::MAX);
+        let last_serial = signed_serial.max(base_serial).max(min_serial.saturating_sub(1));
+        let declaration =
+            create_restore_declaration(&trust, base.compute_id(), last_serial, &nodes, discards_later_versions)?;
+        declaration.validate(&trust).map_err(|error| ApiError::InvalidRequest(error.to_string()))?;
+        replace_toml(&self.get_file("restore-request"), &declaration).map(|()| declaration)
+    }
+
+    /// Signs the request as `party`, and returns it with the file that the other parties need.
+    pub fn sign_restore(&self, key: &RootKey, party: Party) -> Result<(RestoreDeclaration, PathBuf), ApiError> {
+        let (declaration, path) = (read_toml(&self.get_file("restore-request"))?, self.get_restore_file(party));
+        key.get_secret(self, party)?;
+        replace_toml(&path, &key.sign_restore(declaration)?).map(|()| (declaration, path))
+    }
+
+    /// Returns the certificate of the restore whose base satisfies `is_base`, or `None` if no party has signed one.
+    pub fn read_history_certificate(
+        &self,
+        is_base: impl Fn(&RestoreDeclaration) -> bool,
+    ) -> Result<Option<HistoryCertificate>, ApiError> {
+        let [a, b, publisher] = Party::ALL.map(|party| self.read_signed_restore(party));
+        let signed = [a?, b?, publisher?];
+        if !signed.iter().flatten().any(|signed| is_base(signed.get_unverified())) {
+            return Ok(None);
+        }
+        let describe = |(party, signed): (Party, &Option<Signed<RestoreDeclaration>>)| match signed {
+            None => format!("{party}-restore.toml is missing"),
+            Some(signed) => {
+                let RestoreDeclaration { serial, base, .. } = signed.get_unverified();
+                format!("{party}-restore.toml has serial {serial} and version {} ({})", base.number, base.digest)
+            }
+        };
+        let descriptions = Vec::from_iter(Party::ALL.into_iter().zip(&signed).map(describe)).join(", ");
+        let complete = if let [Some(a), Some(b), Some(publisher)] = signed { Some([a, b, publisher]) } else { None };
+        let certificate = complete.and_then(HistoryCertificate::new).ok_or_else(|| {
+            ApiError::InvalidRequest(format!("all three parties must sign the same restore: {descriptions}"))
+        })?;
+        (certificate.verify(&self.read_trust()?.1.to_historical()))
+            .map_err(|error| ApiError::InvalidRequest(format!("the files PARTY-restore.toml are invalid: {error}")))?;
+        Ok(Some(certificate))
+    }
+
+    /// On a host, returns the history in the data directory of each of `nodes`.
+    pub(super) fn read_stored_histories(&self, nodes: &[NodeId]) -> Result<Vec<StoredHistory>, ApiError> {
+        let trust = self.read_trust()?.1;
+        let read_history =
+            |&node| StoredHistory::read(&NodeFile::read(&self.get_config_path(node))?.data_directory, &trust);
+        nodes.iter().map(read_history).collect()
+    }
+
+    fn read_signed_restore(&self, party: Party) -> Result<Option<Signed<RestoreDeclaration>>, ApiError> {
+        let path = self.get_restore_file(party);
+        path.exists().then(|| read_toml(&path)).transpose()
+    }
+
+    fn get_restore_file(&self, party: Party) -> PathBuf {
+        self.get_public_file(&format!("{party}-restore"))
+    }
+}

@@ -1,0 +1,159 @@
+//! What the peers' reports and summaries show beside their part in the agreement.
+
+use std::time::Duration;
+
+use blindlist_protocol::messages::replication::{Recovery, ReplicaReport, ReplicaSummary};
+use blindlist_protocol::{CertifiedManifest, HistoryScope, Operator, Role, STORE_QUORUM};
+use blindlist_runtime::Now;
+
+use super::{Peer, PeerProcess, Peers};
+use crate::replica::HistoryConflict;
+use crate::replica::epoch::get_publisher_index;
+
+impl Peer {
+    /// Returns the epoch that the peer has promised, and for how long the publisher of that epoch has run at `now`.
+    fn get_publisher_uptime_ms(&self, now: Now) -> Option<(u64, u64)> {
+        let (epoch, (time, summary)) =
+            (self.report.as_ref()?.promise.as_ref()?.get_unverified().epoch, self.process.summary?);
+        Some((epoch, summary.publisher_uptime_ms?.saturating_add((now.time - time).as_millis() as u64)))
+    }
+}
+
+impl Peers {
+    pub fn get_count(&self) -> usize {
+        self.peers.len()
+    }
+
+    pub fn replace_pending_certificates(
+        &mut self,
+        index: usize,
+        certificates: Vec<CertifiedManifest>,
+    ) -> Vec<CertifiedManifest> {
+        std::mem::replace(&mut self.peers[index].process.pending_certificates, certificates)
+    }
+
+    /// Marks the peers of this history that have pending certificates, or whose report satisfies `is_conflicting`.
+    pub fn classify_peers(&mut self, is_conflicting: impl Fn(&ReplicaReport) -> bool) {
+        for Peer { report, process, .. } in &mut self.peers {
+            process.is_conflicting = report.as_ref().is_some_and(|report| {
+                report.history_id == self.scope.id()
+                    && (!process.pending_certificates.is_empty() || is_conflicting(report))
+            });
+        }
+    }
+
+    /// Returns the index and the saved number of each responsive peer that contradicts the history without a certificate.
+    pub fn list_unproven_conflicts(&self, now: Now) -> Vec<(usize, u64)> {
+        let is_unproven = |process: &PeerProcess| process.is_conflicting && process.pending_certificates.is_empty();
+        let peers = self.peers.iter().enumerate();
+        let peers = peers.filter(|&(index, peer)| is_unproven(&peer.process) && self.is_responsive(index, now));
+        peers.filter_map(|(index, peer)| Some((index, peer.report.as_ref()?.saved))).collect()
+    }
+
+    /// Returns a version that contradicts this node's history, and whose certificate a responsive peer has sent.
+    pub fn find_conflict(&self, now: Now) -> Option<HistoryConflict> {
+        self.iter_responsive_peers(now).filter(|peer| peer.process.is_conflicting).find_map(|peer| {
+            let number = peer.process.pending_certificates.last()?.manifest.get_unverified().number;
+            Some(HistoryConflict { witness: Some(peer.node), number })
+        })
+    }
+
+    /// Returns a conflict that a quorum of one operator's stores reports, which then saves no version.
+    pub fn find_reported_conflict(&self, now: Now) -> Option<HistoryConflict> {
+        let get_number = |peer: &Peer| peer.process.summary.map_or(0, |(_, summary)| summary.lost_number);
+        let mut reporters = self.iter_responsive_peers(now).filter(|peer| self.is_shared(peer) && get_number(peer) > 0);
+        let peer = (count_quorums(reporters.clone()) > 0).then(|| reporters.next())??;
+        Some(HistoryConflict { witness: Some(peer.node), number: get_number(peer) })
+    }
+
+    /// Returns the latest history that a peer has shown a certificate of, if it follows this node's.
+    ///
+    /// A signature of a retired root counts only if the node has no version to lose (`is_empty`).
+    pub fn find_later_scope(&self, is_empty: bool) -> Option<&HistoryScope> {
+        let offers = self.peers.iter().filter_map(|peer| peer.process.offered_scope.as_ref());
+        let scopes = offers.filter(|(_, has_retired_root)| is_empty || !has_retired_root).map(|(scope, _)| scope);
+        scopes.filter(|scope| self.scope.precedes(scope)).max_by_key(|scope| scope.get_serial())
+    }
+
+    fn iter_responsive_peers(&self, now: Now) -> impl Iterator<Item = &Peer> + Clone {
+        self.peers.iter().enumerate().filter(move |&(index, _)| self.is_responsive(index, now)).map(|(_, peer)| peer)
+    }
+
+    fn has_responsive_quorums(&self, now: Now, condition: impl Fn(&Peer) -> bool) -> bool {
+        count_quorums(self.iter_responsive_peers(now).filter(|peer| condition(peer))) == Operator::BOTH.len()
+    }
+
+    /// Returns whether every other store is responsive and reports this node's history.
+    pub fn hears_all_stores(&self, now: Now) -> bool {
+        let mut stores = self.peers.iter().enumerate().filter(|(_, peer)| peer.node.role == Role::Store);
+        stores.all(|(index, peer)| self.is_shared(peer) && self.is_responsive(index, now))
+    }
+
+    /// Returns whether every other store has been given a seed file, or has been silent for `timeout`.
+    pub fn has_only_seeded_stores(&self, timeout: Duration, now: Now) -> bool {
+        let mut stores = self.peers.iter().enumerate().filter(|(_, peer)| peer.node.role == Role::Store);
+        stores.all(|(index, peer)| {
+            let is_seeded = peer.process.summary.is_some_and(|(_, summary)| summary.is_seeded);
+            is_seeded && self.is_shared(peer) && self.is_responsive(index, now)
+                || self.links.get_silence(index, now) >= timeout
+        })
+    }
+
+    /// Returns the saved number that each other store of `operator` has reported, and whether it has lost no data.
+    pub fn list_store_states(&self, operator: Operator) -> Vec<(u64, bool)> {
+        let reports = self.iter_reports().filter(|(_, node, _)| node.party == operator.into());
+        reports.map(|(_, _, report)| (report.saved, report.recovery != Recovery::Incomplete)).collect()
+    }
+
+    /// Returns whether a quorum of each operator vouches that its history has not reached `number`.
+    pub fn has_vouching_quorums_below(&self, number: u64, now: Now) -> bool {
+        self.has_responsive_quorums(now, |peer| {
+            let report = peer.report.as_ref().filter(|report| report.history_id == self.scope.id());
+            report.and_then(|report| report.current).is_some_and(|current| current.version.number < number)
+        })
+    }
+
+    pub fn iter_summaries(&self) -> impl Iterator<Item = ReplicaSummary> {
+        self.peers.iter().filter_map(|peer| Some(peer.process.summary?.1))
+    }
+
+    /// Returns the highest number that another store of this operator has held for the whole retention, or 0.
+    pub fn find_aged_number(&self) -> u64 {
+        let own_stores = self.iter_reports().filter(|(_, node, _)| node.party == self.node.party);
+        own_stores.filter_map(|(index, ..)| Some(self.peers[index].process.summary?.1.aged_number)).max().unwrap_or(0)
+    }
+
+    /// Returns for how long the publisher of `epoch` has run, if it is responsive.
+    pub fn find_publisher_uptime_ms(&self, epoch: u64, now: Now) -> Option<u64> {
+        let publishers =
+            self.iter_responsive_peers(now).filter(|peer| peer.node.role == Role::Publisher && self.is_shared(peer));
+        let mut uptimes = publishers.filter_map(|peer| peer.get_publisher_uptime_ms(now));
+        uptimes.find(|&(other, _)| other == epoch).map(|(_, uptime_ms)| uptime_ms)
+    }
+
+    /// Returns the highest promised epoch whose publisher has run for more than `uptime_ms`, or 0.
+    pub fn find_earlier_publisher_epoch(&self, uptime_ms: u64, now: Now) -> u64 {
+        let uptimes = self
+            .iter_responsive_peers(now)
+            .filter(|peer| self.is_shared(peer))
+            .filter_map(|peer| peer.get_publisher_uptime_ms(now));
+        uptimes.filter(|&(_, other_ms)| other_ms > uptime_ms).map(|(epoch, _)| epoch).max().unwrap_or(0)
+    }
+
+    /// Returns the index of another publisher that both operators follow, and that has run for less than `uptime_ms`.
+    pub fn find_later_publisher(&self, uptime_ms: u64, now: Now) -> Option<u32> {
+        let find_index = |peer: &Peer| {
+            let (epoch, other_uptime_ms) = peer.get_publisher_uptime_ms(now).filter(|_| self.is_shared(peer))?;
+            Some(get_publisher_index(epoch)).filter(|&index| index != self.node.index && other_uptime_ms < uptime_ms)
+        };
+        let index = self.iter_responsive_peers(now).find_map(find_index)?;
+        self.has_responsive_quorums(now, |peer| find_index(peer) == Some(index)).then_some(index)
+    }
+}
+
+/// Returns how many operators have a quorum among `peers`.
+fn count_quorums<'a>(peers: impl Iterator<Item = &'a Peer>) -> usize {
+    let mut counts = [0; 2];
+    peers.filter_map(|peer| peer.node.party.operator()).for_each(|operator| counts[operator.index()] += 1);
+    counts.into_iter().filter(|&count| count >= STORE_QUORUM).count()
+}
