@@ -13,8 +13,8 @@ use anyhow::Result;
 use blindlist_api::agent_api::{Command, Event, Request};
 use blindlist_api::local_socket::{MAX_LINE_SIZE, write_message};
 use blindlist_client::{
-    CallerId, CheckEvent, CheckReport, CheckResult, CheckUpdate, Checker, ClientStatus, EventSink, Protection,
-    ProtectionSink, Refusal,
+    CallerId, CheckEvent, CheckReport, CheckUpdate, Checker, ClientStatus, EventSink, Protection, ProtectionSink,
+    Refusal, Suspicion,
 };
 use blindlist_runtime::{Time, lock, lower_thread_priority, read_clock};
 use serde::Deserialize;
@@ -155,8 +155,14 @@ fn read_requests<'a>(
             RequestLine::Discarded(RequestId { id }) => {
                 lock(&pending.0)
                     .insert(check_id, PendingCheck { id, url: String::new(), start_time, reservation, guard });
-                let update = CheckUpdate::Final(CheckResult::Refused { reason: Refusal::QueueFull, suspected: false });
-                events.send_event(CheckEvent { check_id, time: read_clock().time, valid_until: None, update });
+                let update = CheckUpdate::Final(Suspicion::default().into_refusal(Refusal::QueueFull));
+                events.send_event(CheckEvent {
+                    check_id,
+                    time: read_clock().time,
+                    valid_until: None,
+                    threat_type: None,
+                    update,
+                });
             }
         }
     }
@@ -226,7 +232,7 @@ fn write_events(
         writer.write_all(b"\n").and_then(|()| writer.flush())
     };
     for output in events {
-        let CheckEvent { check_id, update, valid_until, .. } = match output {
+        let CheckEvent { check_id, update, valid_until, threat_type, .. } = match output {
             Output::Check(event) => event,
             Output::ProtectionChange(protection) => {
                 write_event(create_status_event(ClientStatus { protection, ..checker.get_status(read_clock()) }))?;
@@ -240,10 +246,15 @@ fn write_events(
         };
         let Some(id) = lock(&pending.0).get(&check_id).map(|check| check.id) else { continue };
         match update {
-            CheckUpdate::Suspected => write_event(Event::Suspected { id, version: None, matches: Vec::new() })?,
-            CheckUpdate::FirstMatch { version, found } => {
-                write_event(Event::Suspected { id, version: Some(version), matches: vec![found] })?
+            CheckUpdate::Suspected => {
+                write_event(Event::Suspected { id, version: None, expression: None, threat_type })?
             }
+            CheckUpdate::FirstMatch { version, found } => write_event(Event::Suspected {
+                id,
+                version: Some(version),
+                expression: Some(found.expression),
+                threat_type,
+            })?,
             CheckUpdate::Final(result) => {
                 let Some(PendingCheck { url, start_time, reservation, guard, .. }) = lock(&pending.0).remove(&check_id)
                 else {

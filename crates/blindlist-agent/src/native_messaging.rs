@@ -9,7 +9,6 @@ use std::path::Path;
 
 use blindlist_api::agent_api::{Command, Event, Request};
 use blindlist_api::local_socket::{connect_socket, read_message, write_message};
-use blindlist_client::Match;
 use serde::{Deserialize, Serialize};
 
 use crate::download_file::DownloadFile;
@@ -77,9 +76,9 @@ fn relay_events(stream: &UnixStream, output: &mut impl Write) -> io::Result<()> 
             Event::Result { report, .. } => {
                 // The extension knows the URL.
                 report.url.clear();
-                truncate_expressions(&mut report.matches);
+                report.matches.iter_mut().for_each(|found| truncate_expression(&mut found.expression));
             }
-            Event::Suspected { matches, .. } => truncate_expressions(matches),
+            Event::Suspected { expression, .. } => expression.iter_mut().for_each(truncate_expression),
             Event::Hello { .. } | Event::Status { .. } | Event::Error { .. } => {}
         }
         write_frame(output, &event)?;
@@ -87,10 +86,8 @@ fn relay_events(stream: &UnixStream, output: &mut impl Write) -> io::Result<()> 
     Ok(())
 }
 
-fn truncate_expressions(matches: &mut [Match]) {
-    for Match { expression, .. } in matches {
-        expression.truncate(expression.floor_char_boundary(MAX_EXPRESSION_SIZE));
-    }
+fn truncate_expression(expression: &mut String) {
+    expression.truncate(expression.floor_char_boundary(MAX_EXPRESSION_SIZE));
 }
 
 /// Returns the registrable domain of a host name, so that a site gets no more callers by using subdomains.

@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use std::sync::mpsc::Receiver;
 use std::time::{Duration, Instant};
 
-use blindlist_client::{CheckReport, CheckStatus, DownloadFault, Match, Protection, RefusalCode, StorageFault};
+use blindlist_client::{CheckReport, DownloadFault, Protection, RefusalCode, StorageFault, Suspicion, ThreatType};
 use blindlist_runtime::{Time, read_clock};
 use blindlist_url::CanonicalUrl;
 use serde::{Deserialize, Serialize};
@@ -98,13 +98,15 @@ pub enum Event {
         download_fault: Option<DownloadFault>,
         storage_fault: Option<StorageFault>,
     },
-    /// The prefilter matched or, with `version` and `matches`, the first record was verified. The result follows.
+    /// The prefilter matched or, with `version` and `expression`, the URL is verified to be listed. The result follows.
     Suspected {
         id: u64,
         #[serde(default, skip_serializing_if = "Option::is_none")]
         version: Option<u64>,
-        #[serde(default, skip_serializing_if = "Vec::is_empty")]
-        matches: Vec<Match>,
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        expression: Option<String>,
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        threat_type: Option<ThreatType>,
     },
     /// The last event of a check. An answer's version expires `valid_ms` after the agent has read the request.
     Result {
@@ -153,7 +155,7 @@ struct PendingCheck {
     request: Request,
     lookup_count: usize,
     start: Time,
-    is_suspected: bool,
+    suspicion: Suspicion,
     report: Option<CheckReport>,
     /// The expiry of the answer in `report`.
     valid_until: Option<Time>,
@@ -248,7 +250,7 @@ impl CheckStream {
             request,
             lookup_count,
             start: Time(0),
-            is_suspected: false,
+            suspicion: Suspicion::default(),
             report: None,
             valid_until: None,
         });
@@ -263,7 +265,8 @@ impl CheckStream {
             return false;
         }
         for (id, check) in (self.first_id..).zip(&mut self.pending).filter(|(_, check)| is_expired(check)) {
-            check.is_suspected |= check.report.take().is_some_and(|report| report.status == CheckStatus::Listed);
+            check.suspicion =
+                check.report.take().map_or(check.suspicion, |report| check.suspicion.merge(report.get_suspicion()));
             check.valid_until = None;
             self.unsent_ids.insert(id);
         }
@@ -288,9 +291,12 @@ impl CheckStream {
     }
 
     fn handle_event(&mut self, event: Option<Event>) -> io::Result<()> {
-        let (id, report, valid_ms) = match event {
-            Some(Event::Suspected { id, .. }) => (id, None, None),
-            Some(Event::Result { id, report, valid_ms }) => (id, Some(report), valid_ms),
+        let (id, outcome) = match event {
+            Some(Event::Suspected { id, version: Some(_), threat_type: Some(threat_type), .. }) => {
+                (id, Err(Suspicion::new_verified(threat_type)))
+            }
+            Some(Event::Suspected { id, threat_type, .. }) => (id, Err(Suspicion::new(threat_type))),
+            Some(Event::Result { id, report, valid_ms }) => (id, Ok((report, valid_ms))),
             Some(Event::Error { message }) => return Err(io::Error::other(message)),
             Some(Event::Hello { .. } | Event::Status { .. }) | None => {
                 return Err(io::Error::other("it closed the connection"));
@@ -301,9 +307,12 @@ impl CheckStream {
             .get_mut(id.wrapping_sub(self.first_id) as usize)
             .filter(|check| check.report.is_none() && !self.unsent_ids.contains(&id));
         let check = check.ok_or_else(|| io::Error::other(format!("it answered the unknown check {id}")))?;
-        let Some(report) = report else {
-            check.is_suspected = true;
-            return Ok(());
+        let (report, valid_ms) = match outcome {
+            Ok(result) => result,
+            Err(suspicion) => {
+                check.suspicion = check.suspicion.merge(suspicion);
+                return Ok(());
+            }
         };
         self.window.release(check.lookup_count, read_clock().time - check.start);
         // A caller's share of the queue shrinks when another caller arrives. Room returns as this one's checks finish.
@@ -335,7 +344,7 @@ impl Iterator for CheckStream {
             }
         }
         self.first_id += 1;
-        let PendingCheck { request, is_suspected, report, .. } = self.pending.pop_front()?;
+        let PendingCheck { request, suspicion, report, .. } = self.pending.pop_front()?;
         self.pending_size -= request.url.as_bytes().len();
         report.or_else(|| {
             let cause = match self.connection.as_ref().err()? {
@@ -343,7 +352,7 @@ impl Iterator for CheckStream {
                 error => error.to_string(),
             };
             let reason = format!("agent_unavailable: the agent is not running or not reachable: {cause}");
-            Some(CheckReport::from_refusal(request.url.to_text(), RefusalCode::AgentUnavailable, reason, is_suspected))
+            Some(CheckReport::from_refusal(request.url.to_text(), RefusalCode::AgentUnavailable, reason, suspicion))
         })
     }
 }

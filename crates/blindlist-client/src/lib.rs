@@ -69,7 +69,8 @@ pub use prefilter::{
 };
 pub use protection::{Protection, ProtectionCause, ProtectionSink};
 pub use result::{
-    CallerId, CheckEvent, CheckReport, CheckResult, CheckStatus, CheckUpdate, EventSink, Match, Refusal, RefusalCode,
+    CallerId, CheckEvent, CheckReport, CheckResult, CheckStatus, CheckUpdate, Decision, EventSink, Match, Refusal,
+    RefusalCode, Suspicion,
 };
 pub use slots::SlotCounters;
 pub use status::ClientStatus;

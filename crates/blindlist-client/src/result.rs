@@ -22,6 +22,62 @@ pub struct Match {
     pub detail: String,
 }
 
+/// A verified list entry that covers the checked URL, without its detail.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Decision {
+    /// The expression of the URL that is listed.
+    pub expression: String,
+    /// The kind of threat.
+    pub threat_type: ThreatType,
+}
+
+/// The detail is empty.
+impl From<Decision> for Match {
+    fn from(Decision { expression, threat_type }: Decision) -> Self {
+        Self { expression, threat_type, detail: String::new() }
+    }
+}
+
+/// The evidence against a URL that has no answer. The fields are those of [`CheckResult::Refused`].
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[allow(missing_docs, reason = "`CheckResult::Refused` describes the fields")]
+pub struct Suspicion {
+    pub is_suspected: bool,
+    pub threat_type: Option<ThreatType>,
+    pub verified_threat_type: Option<ThreatType>,
+}
+
+impl Suspicion {
+    /// Returns the suspicion after a [`CheckUpdate::Suspected`].
+    pub fn new(threat_type: Option<ThreatType>) -> Self {
+        Self { is_suspected: true, threat_type, verified_threat_type: None }
+    }
+
+    /// Returns the suspicion after a [`CheckUpdate::FirstMatch`].
+    pub fn new_verified(threat_type: ThreatType) -> Self {
+        Self { verified_threat_type: Some(threat_type), ..Self::new(Some(threat_type)) }
+    }
+
+    /// Adds the evidence `later`, whose threat type takes precedence unless only the earlier one is verified.
+    #[must_use]
+    pub fn merge(self, later: Self) -> Self {
+        let verified_threat_type = later.verified_threat_type.or(self.verified_threat_type);
+        let threat_type = verified_threat_type.or(later.threat_type).or(self.threat_type);
+        Self { is_suspected: self.is_suspected || later.is_suspected, threat_type, verified_threat_type }
+    }
+
+    /// Returns the refusal of the URL for `reason`.
+    pub fn into_refusal(self, reason: Refusal) -> CheckResult {
+        let Self { is_suspected: suspected, threat_type, verified_threat_type } = self;
+        CheckResult::Refused { reason, suspected, threat_type, verified_threat_type }
+    }
+
+    /// Returns the evidence of an answer with `matches`, once that answer no longer counts.
+    fn from_matches(matches: &[Match]) -> Self {
+        matches.first().map_or_else(Self::default, |first| Self::new_verified(first.threat_type))
+    }
+}
+
 /// Why a check has no answer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[non_exhaustive]
@@ -120,7 +176,7 @@ fn describe_filter_age(filter_age: Option<Duration>) -> String {
 /// The final result of a check.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum CheckResult {
-    /// At least one expression of the URL is listed.
+    /// At least one expression of the URL is listed, and no exception cancels it.
     Listed {
         /// The version that all expressions were looked up in.
         version: u64,
@@ -128,7 +184,7 @@ pub enum CheckResult {
         /// specific may be left out.
         matches: Vec<Match>,
     },
-    /// No expression of the URL is listed.
+    /// No expression of the URL is listed, or exceptions cancel those that are.
     NotListed {
         /// The version that all expressions were looked up in.
         version: u64,
@@ -137,24 +193,41 @@ pub enum CheckResult {
     Refused {
         /// The cause.
         reason: Refusal,
-        /// Whether a prefilter of any age matched, or is damaged where it could, or a record was verified. Treat the
-        /// URL as listed.
+        /// Whether a prefilter of any age matched, or is damaged where it could, or a threat record was found. Treat
+        /// the URL as listed.
         suspected: bool,
+        /// The suspected threat. Only a damaged prefilter, or one that a release before 0.3.0 has stored, names none.
+        threat_type: Option<ThreatType>,
+        /// The threat of a [`CheckUpdate::FirstMatch`] that preceded the refusal.
+        verified_threat_type: Option<ThreatType>,
     },
+}
+
+impl CheckResult {
+    /// Returns the evidence against the URL that a refusal in place of this result must keep.
+    pub fn get_suspicion(&self) -> Suspicion {
+        match *self {
+            Self::Listed { ref matches, .. } => Suspicion::from_matches(matches),
+            Self::NotListed { .. } => Suspicion::default(),
+            Self::Refused { suspected, threat_type, verified_threat_type, .. } => {
+                Suspicion { is_suspected: suspected, threat_type, verified_threat_type }
+            }
+        }
+    }
 }
 
 /// News about a check.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum CheckUpdate {
-    /// A prefilter of any age matched. The final result follows.
+    /// A prefilter of any age matched, with the [`CheckEvent::threat_type`]. The final result follows.
     Suspected,
-    /// The first verified record of a check whose other lookups are unfinished. The final result follows, with all
-    /// matches of one version, which may be a later one.
+    /// The verified decision of a check whose other lookups are unfinished: the URL is listed, whatever the exceptions of
+    /// `version`. The final result follows, with all matches of one version, which may be a later one.
     FirstMatch {
         /// The version that holds the record.
         version: u64,
-        /// The record.
-        found: Match,
+        /// The entry.
+        found: Decision,
     },
     /// The last update of the check.
     Final(CheckResult),
@@ -167,8 +240,10 @@ pub struct CheckEvent {
     pub check_id: u64,
     /// When the update was determined.
     pub time: Time,
-    /// For a final update that rests on a version, until when that version is known to be fresh.
+    /// For an update that rests on a version, until when that version is known to be fresh.
     pub valid_until: Option<Time>,
+    /// The threat to name to the user: the suspected or verified one, or that of the most specific match.
+    pub threat_type: Option<ThreatType>,
     /// The update.
     pub update: CheckUpdate,
 }
@@ -217,31 +292,63 @@ pub struct CheckReport {
     /// Present in a refusal: the code, a colon and an explanation.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub reason: Option<String>,
-    /// Set in a refusal if a prefilter of any age matched or a record was verified.
+    /// Set in a refusal if a prefilter of any age matched or a threat record was found.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub suspected: bool,
+    /// See [`CheckResult::Refused`].
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub threat_type: Option<ThreatType>,
+    /// See [`CheckResult::Refused`].
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub verified_threat_type: Option<ThreatType>,
 }
 
 impl CheckReport {
     /// Returns the report of `result` for `url`.
     pub fn new(url: String, result: &CheckResult) -> Self {
         let status = CheckStatus::NotListed;
-        let report =
-            Self { url, status, version: None, matches: Vec::new(), code: None, reason: None, suspected: false };
+        let report = Self {
+            url,
+            status,
+            version: None,
+            matches: Vec::new(),
+            code: None,
+            reason: None,
+            suspected: false,
+            threat_type: None,
+            verified_threat_type: None,
+        };
         match *result {
             CheckResult::Listed { version, ref matches } => {
                 Self { status: CheckStatus::Listed, version: Some(version), matches: matches.clone(), ..report }
             }
             CheckResult::NotListed { version } => Self { version: Some(version), ..report },
-            CheckResult::Refused { reason, suspected } => {
-                Self::from_refusal(report.url, reason.get_kind(), reason.to_string(), suspected)
+            CheckResult::Refused { reason, .. } => {
+                Self::from_refusal(report.url, reason.get_kind(), reason.to_string(), result.get_suspicion())
             }
         }
     }
 
     /// Returns the report of a refusal. `reason` begins with `code`.
-    pub fn from_refusal(url: String, code: RefusalCode, reason: String, suspected: bool) -> Self {
+    pub fn from_refusal(url: String, code: RefusalCode, reason: String, suspicion: Suspicion) -> Self {
+        let Suspicion { is_suspected: suspected, threat_type, verified_threat_type } = suspicion;
         let (status, matches) = (CheckStatus::Refused, Vec::new());
-        Self { url, status, version: None, matches, code: Some(code), reason: Some(reason), suspected }
+        Self {
+            url,
+            status,
+            version: None,
+            matches,
+            code: Some(code),
+            reason: Some(reason),
+            suspected,
+            threat_type,
+            verified_threat_type,
+        }
+    }
+
+    /// See [`CheckResult::get_suspicion`].
+    pub fn get_suspicion(&self) -> Suspicion {
+        let Self { suspected: is_suspected, threat_type, verified_threat_type, .. } = *self;
+        Suspicion { is_suspected, threat_type, verified_threat_type }.merge(Suspicion::from_matches(&self.matches))
     }
 }

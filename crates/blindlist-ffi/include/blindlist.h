@@ -55,7 +55,8 @@ typedef enum {
   BLINDLIST_VERDICT_NOT_LISTED = 1,
   // At least one expression of the URL is listed.
   BLINDLIST_VERDICT_LISTED = 2,
-  // A prefilter of any age matched or, if the event has a match, the first record was verified. The final event follows.
+  // A prefilter of any age matched or, if the event has a match, the URL is verified to be listed. That match has an
+  // empty detail. The final event follows.
   BLINDLIST_VERDICT_SUSPECTED = 3,
   // Not about a check: call `blindlist_get_protection`. Only a client with the option `report_protection` sends it.
   BLINDLIST_VERDICT_PROTECTION_CHANGED = 4,
@@ -63,6 +64,8 @@ typedef enum {
 
 // The category of a list entry.
 typedef enum {
+  // No type is known. A match never has this value.
+  BLINDLIST_THREAT_TYPE_NONE = 0,
   BLINDLIST_THREAT_TYPE_MALWARE = 1,
   BLINDLIST_THREAT_TYPE_PHISHING = 2,
   BLINDLIST_THREAT_TYPE_UNWANTED = 3,
@@ -232,6 +235,10 @@ typedef struct {
   BlindlistText reason;
   // The code of `reason`.
   BlindlistRefusal refusal;
+  // The threat to name to the user: the suspected or verified one, or that of the first match.
+  BlindlistThreatType threat_type;
+  // The threat of a verified record. A refusal has it if a provisional match preceded it.
+  BlindlistThreatType verified_threat_type;
 } BlindlistEvent;
 
 // What a program shows to its user.

@@ -10,7 +10,7 @@ use blindlist_client::{CallerId, CheckEvent, CheckUpdate, Client, ClientConfig, 
 use crate::BlindlistOptions;
 use crate::arguments::{borrow_output, borrow_slice};
 use crate::error::{BlindlistCode, Error, run_guarded};
-use crate::event::{BlindlistEvent, BlindlistText, create_event, create_protection_event};
+use crate::event::{BlindlistEvent, BlindlistText, create_event, create_protection_event, create_result_event};
 use crate::event_queue::{EventQueue, QueuedEvent};
 use crate::options::{convert_options, copy_options};
 
@@ -165,7 +165,7 @@ pub unsafe extern "C" fn blindlist_check_url(
         let (handle, url, output) = unsafe {
             (borrow_client(client)?, borrow_slice("url", url.cast::<u8>(), url_size)?, borrow_output("event", event)?)
         };
-        output.write(create_event(0, CheckUpdate::Final(handle.client.check_url(CallerId(caller), url))));
+        output.write(create_result_event(0, handle.client.check_url(CallerId(caller), url)));
         Ok(())
     })
 }
@@ -197,7 +197,7 @@ pub unsafe extern "C" fn blindlist_check_urls(
         let results = handle.client.checker().check_urls(CallerId(caller), &urls.collect::<Result<Vec<_>, _>>()?);
         for (index, result) in results.into_iter().enumerate() {
             // SAFETY: there is one result for each of the `url_count` elements of `events`.
-            unsafe { events.add(index).write(create_event(index as u64, CheckUpdate::Final(result))) };
+            unsafe { events.add(index).write(create_result_event(index as u64, result)) };
         }
         Ok(())
     })
@@ -287,14 +287,14 @@ pub unsafe extern "C" fn blindlist_receive_event(
             .events
             .receive_event(Duration::from_millis(timeout_ms.into()))
             .ok_or_else(|| Error::new(BlindlistCode::Timeout, format_args!("no event within {timeout_ms} ms")))?;
-        let QueuedEvent::Check(CheckEvent { check_id, update, .. }) = event else {
+        let QueuedEvent::Check(CheckEvent { check_id, threat_type, update, .. }) = event else {
             output.write(create_protection_event());
             return Ok(());
         };
         if matches!(update, CheckUpdate::Final(_)) {
             handle.pending_count.fetch_sub(1, Relaxed);
         }
-        output.write(create_event(check_id, update));
+        output.write(create_event(check_id, threat_type, update));
         Ok(())
     })
 }

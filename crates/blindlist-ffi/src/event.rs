@@ -24,10 +24,24 @@ impl BlindlistText {
 #[repr(C)]
 #[allow(missing_docs, reason = "the names are those of the list format")]
 pub enum BlindlistThreatType {
+    /// No type is known. A match never has this value.
+    None = 0,
     Malware = 1,
     Phishing = 2,
     Unwanted = 3,
     Other = 4,
+}
+
+impl BlindlistThreatType {
+    fn new(threat_type: Option<ThreatType>) -> Self {
+        match threat_type {
+            None => Self::None,
+            Some(ThreatType::Malware) => Self::Malware,
+            Some(ThreatType::Phishing) => Self::Phishing,
+            Some(ThreatType::Unwanted) => Self::Unwanted,
+            Some(ThreatType::Other) => Self::Other,
+        }
+    }
 }
 
 /// A list entry that covers the checked URL.
@@ -43,15 +57,9 @@ pub struct BlindlistMatch {
 
 impl BlindlistMatch {
     fn new(found: &Match) -> Self {
-        let threat_type = match found.threat_type {
-            ThreatType::Malware => BlindlistThreatType::Malware,
-            ThreatType::Phishing => BlindlistThreatType::Phishing,
-            ThreatType::Unwanted => BlindlistThreatType::Unwanted,
-            ThreatType::Other => BlindlistThreatType::Other,
-        };
         Self {
             expression: BlindlistText::new(&found.expression),
-            threat_type,
+            threat_type: BlindlistThreatType::new(Some(found.threat_type)),
             detail: BlindlistText::new(&found.detail),
         }
     }
@@ -66,7 +74,8 @@ pub enum BlindlistVerdict {
     NotListed = 1,
     /// At least one expression of the URL is listed.
     Listed = 2,
-    /// A prefilter of any age matched or, if the event has a match, the first record was verified. The final event follows.
+    /// A prefilter of any age matched or, if the event has a match, the URL is verified to be listed. That match has an
+    /// empty detail. The final event follows.
     Suspected = 3,
     /// Not about a check: call `blindlist_get_protection`. Only a client with the option `report_protection` sends it.
     ProtectionChanged = 4,
@@ -136,6 +145,10 @@ pub struct BlindlistEvent {
     pub reason: BlindlistText,
     /// The code of `reason`.
     pub refusal: BlindlistRefusal,
+    /// The threat to name to the user: the suspected or verified one, or that of the first match.
+    pub threat_type: BlindlistThreatType,
+    /// The threat of a verified record. A refusal has it if a provisional match preceded it.
+    pub verified_threat_type: BlindlistThreatType,
 }
 
 /// An event with the heap memory that it points to. `event` is first, so the two have one address.
@@ -146,23 +159,33 @@ struct OwnedEvent {
 }
 
 /// Returns an event that the caller must pass to [`blindlist_free_event`].
-pub(crate) fn create_event(check_id: u64, update: CheckUpdate) -> *mut BlindlistEvent {
-    Box::into_raw(convert_update(check_id, update)).cast()
+pub(crate) fn create_event(check_id: u64, threat_type: Option<ThreatType>, update: CheckUpdate) -> *mut BlindlistEvent {
+    Box::into_raw(convert_update(check_id, threat_type, update)).cast()
 }
 
-fn convert_update(check_id: u64, update: CheckUpdate) -> Box<OwnedEvent> {
+/// Like [`create_event`], for the result of a blocking call.
+pub(crate) fn create_result_event(check_id: u64, result: CheckResult) -> *mut BlindlistEvent {
+    create_event(check_id, result.get_suspicion().threat_type, CheckUpdate::Final(result))
+}
+
+fn convert_update(check_id: u64, threat_type: Option<ThreatType>, update: CheckUpdate) -> Box<OwnedEvent> {
     use BlindlistVerdict::{Listed, NotListed, Refused, Suspected};
     let refusal = BlindlistRefusal::new(&update);
+    let verified_threat_type = match &update {
+        CheckUpdate::Suspected => None,
+        CheckUpdate::FirstMatch { found, .. } => Some(found.threat_type),
+        CheckUpdate::Final(result) => result.get_suspicion().verified_threat_type,
+    };
     let (verdict, is_suspected, version, matches, reason) = match update {
         CheckUpdate::Suspected => (Suspected, true, 0, Vec::new(), String::new()),
-        CheckUpdate::FirstMatch { version, found } => (Suspected, true, version, vec![found], String::new()),
+        CheckUpdate::FirstMatch { version, found } => (Suspected, true, version, vec![found.into()], String::new()),
         CheckUpdate::Final(CheckResult::Listed { version, matches }) => {
             (Listed, false, version, matches, String::new())
         }
         CheckUpdate::Final(CheckResult::NotListed { version }) => {
             (NotListed, false, version, Vec::new(), String::new())
         }
-        CheckUpdate::Final(CheckResult::Refused { reason, suspected }) => {
+        CheckUpdate::Final(CheckResult::Refused { reason, suspected, .. }) => {
             (Refused, suspected, 0, Vec::new(), reason.to_string())
         }
     };
@@ -176,13 +199,15 @@ fn convert_update(check_id: u64, update: CheckUpdate) -> Box<OwnedEvent> {
         match_count: views.len(),
         reason: BlindlistText::new(&reason),
         refusal,
+        threat_type: BlindlistThreatType::new(threat_type),
+        verified_threat_type: BlindlistThreatType::new(verified_threat_type),
     };
     Box::new(OwnedEvent { event, memory: (matches, views, reason) })
 }
 
 /// Like [`create_event`], for a change of the protection.
 pub(crate) fn create_protection_event() -> *mut BlindlistEvent {
-    let mut owned = convert_update(0, CheckUpdate::Suspected);
+    let mut owned = convert_update(0, None, CheckUpdate::Suspected);
     (owned.event.verdict, owned.event.is_suspected) = (BlindlistVerdict::ProtectionChanged, false);
     Box::into_raw(owned).cast()
 }

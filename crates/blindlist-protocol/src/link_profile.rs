@@ -138,10 +138,13 @@ impl LinkProfile {
         (self.count_lane_bytes_per_tick() * u64::from(tick_count)).min(1 << 20)
     }
 
-    /// Returns the format of the prefilter, or `None` if the deployment has no prefilter.
+    /// Returns the format of a new version's prefilter, or `None` if the deployment has no prefilter.
     pub fn get_prefilter_format(&self) -> Option<PrefilterFormat> {
-        self.prefilter_bits
-            .map(|prefix_bits| PrefilterFormat { prefix_bits, is_located: self.slot_kind == SlotKind::Located })
+        self.prefilter_bits.map(|prefix_bits| PrefilterFormat {
+            prefix_bits,
+            is_located: self.slot_kind == SlotKind::Located,
+            is_typed: true,
+        })
     }
 
     /// Checks every value.

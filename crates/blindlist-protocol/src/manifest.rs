@@ -82,6 +82,11 @@ impl Manifest {
         self.extension.as_ref().map_or(0, |extension| extension.history_serial)
     }
 
+    /// Returns whether the version's prefilter, if it has one, is of format 2.
+    pub fn has_typed_prefilter(&self) -> bool {
+        self.extension.is_some()
+    }
+
     /// Returns the name of this manifest.
     pub fn compute_id(&self) -> VersionId {
         VersionId { number: self.number, digest: self.compute_digest() }

@@ -107,8 +107,8 @@ check_planted_bug unverified-subtable blindlist-table/src/proof.rs \
     '&root.ct_eq(&roots[1]), Choice::from(subtable))' '&Choice::from(1), Choice::from(subtable))' \
     one_altered_bit 'promise: ExactAnswers'
 check_planted_bug one-row-for-both-pairs blindlist-client/src/view/mod.rs \
-    '(_, Location::Absent | Location::Unknown, _) => &[0, 1],' \
-    '(_, Location::Absent, _) => &[0, 1], (_, Location::Unknown, _) => &[0],' \
+    '_ => &[0, 1],' \
+    '(_, FilterMatch::Prefix { .. }, _) => &[0], _ => &[0, 1],' \
     lookups_find_records 'promise: ExactAnswers'
 check_planted_bug location-of-older-filter blindlist-client/src/view/mod.rs \
     '&[subtable, 1 - subtable]' '&[subtable]' \
@@ -153,11 +153,27 @@ check_planted_bug wrong-suspected blindlist-client/src/queue/check.rs \
     '!self.filter_matches.is_empty() && ' '' \
     every_seed_keeps 'suspected without a match'
 check_planted_bug missing-first-match blindlist-client/src/queue/mod.rs \
-    'check.report_first_match(now, lookup.version);' '' \
+    'check.report_first_match(now, version);' '' \
     every_seed_keeps 'had no first match'
 check_planted_bug wrong-first-match blindlist-client/src/queue/mod.rs \
-    'check.report_first_match(now, lookup.version);' 'check.report_first_match(now, lookup.version.max(2) - 1);' \
+    'check.report_first_match(now, version);' \
+    'check.report_first_match(now, FreshVersion { number: version.number.max(2) - 1, ..version });' \
     every_seed_keeps 'had a wrong first match'
+check_planted_bug ignored-exception-of-prefilter blindlist-client/src/view/mod.rs \
+    'cancel_filter_matches(&exception_indices)' 'cancel_filter_matches(&exception_indices[..0])' \
+    every_seed_keeps 'ExactAnswers violated'
+check_planted_bug ignored-exception-of-slot blindlist-client/src/queue/findings.rs \
+    'self.exception_indices.push(index);' '' \
+    every_seed_keeps 'ExactAnswers violated'
+check_planted_bug exception-cancels-every-entry blindlist-url/src/coverage.rs \
+    '&& covers_expression(entry, exception)' '&& !entry.is_empty()' \
+    every_seed_keeps 'ExactAnswers violated'
+check_planted_bug decision-before-exceptions blindlist-client/src/queue/findings.rs \
+    'threat.expression_index < first_open_index' 'threat.expression_index != first_open_index' \
+    every_seed_keeps 'had a wrong first match'
+check_planted_bug wrong-suspected-type blindlist-table/src/prefilter/format.rs \
+    'ThreatType::ALL[type_index as usize]' 'ThreatType::ALL[type_index as usize ^ 1]' \
+    every_seed_keeps 'was suspected of another threat'
 
 test_target=(-p blindlist-sim --test lookup_path)
 check_planted_bug adoption-by-lease-index blindlist-server/src/frontend/clients/slots.rs \

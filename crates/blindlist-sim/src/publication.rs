@@ -8,7 +8,7 @@ use blindlist_protocol::{Manifest, Role, SlotFormat, SlotKind};
 use blindlist_runtime::simulation::{HostId, draw_bool, draw_duration};
 use blindlist_runtime::{Random, Time};
 use blindlist_server::{Edit, Publication, PublicationId, Request, RequestMode};
-use blindlist_table::{Change, Geometry, Record, ThreatType};
+use blindlist_table::{Change, Geometry, Record, RecordKind, ThreatType};
 use blindlist_url::hash_expression;
 
 use crate::collisions::CollisionFinder;
@@ -188,8 +188,11 @@ impl Publications {
             expressions.chain(extra.chain([MARKER.to_owned()]).map(|expression| (expression, 1)))
         {
             let hash = hash_expression(&expression);
-            let record =
-                Record::new(hash, choose(random, &ThreatType::ALL), &index.to_string()).expect("the detail is short");
+            // A third of the records of the checked expressions are exceptions.
+            let exception_count = if option_count > 1 { 2 } else { 0 };
+            let kinds =
+                [&ThreatType::ALL.map(RecordKind::Threat)[..], &[RecordKind::Exception; 2][..exception_count]].concat();
+            let record = Record::new(hash, choose(random, &kinds), &index.to_string()).expect("the detail is short");
             match random.next_below(option_count) {
                 0 => changes.push(Change::Upsert(record)),
                 1 => changes.push(Change::Delete(hash)),

@@ -4,7 +4,7 @@ use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::mpsc::{self, Receiver, Sender};
 
-use blindlist_client::{CallerId, CheckEvent, CheckResult, CheckUpdate};
+use blindlist_client::{CallerId, CheckEvent, CheckResult, CheckUpdate, ThreatType};
 use blindlist_runtime::simulation::{HostId, draw_bool};
 use blindlist_runtime::{Random, Time};
 use blindlist_url::{CanonicalUrl, hash_expression};
@@ -26,6 +26,7 @@ pub(crate) fn list_url_expressions(url: &str) -> Vec<String> {
 #[derive(Debug)]
 pub(crate) struct ProvisionalUpdate {
     pub update: CheckUpdate,
+    pub threat_type: Option<ThreatType>,
     /// Whether it has the time of the submission.
     pub is_immediate: bool,
     /// The version of the client's prefilter at the end of the update's step.
@@ -152,6 +153,7 @@ impl Workload {
                 let check = entry.get_mut();
                 check.provisional_updates.push(ProvisionalUpdate {
                     update: event.update,
+                    threat_type: event.threat_type,
                     is_immediate: event.time == check.local_submit_time,
                     filter_number: find_filter_number(cluster, check.client),
                 });

@@ -15,8 +15,8 @@ use rayon::prelude::*;
 type Result<T = ()> = std::result::Result<T, Box<dyn Error>>;
 
 const SEED: Seed = [1; 32];
-const UNLOCATED: PrefilterFormat = PrefilterFormat { prefix_bits: 40, is_located: false };
-const LOCATED: PrefilterFormat = PrefilterFormat { prefix_bits: 45, is_located: true };
+const UNLOCATED: PrefilterFormat = PrefilterFormat { prefix_bits: 40, is_located: false, is_typed: true };
+const LOCATED: PrefilterFormat = PrefilterFormat { prefix_bits: 45, is_located: true, is_typed: true };
 /// Decreasing, so that the smallest delta of additions meets the highest load.
 const FILTER_CHANGE_COUNTS: [u64; 4] = [300_000, PEAK_CHANGE_COUNT, 1_000, 300];
 const UNLISTED_HASH_COUNT: u64 = 400_000_000;

@@ -1,6 +1,7 @@
 //! Bounds-checked reading and writing shared by the binary formats. Integers are little-endian.
 //!
-//! Each encoding starts with a 4-byte magic and the format version, 1. Integers are little-endian, and bit `i` of a bit
+//! Each encoding starts with a 4-byte magic and the format version: 2 for a prefilter and its delta, and otherwise 1.
+//! Integers are little-endian, and bit `i` of a bit
 //! string is bit `i % 8` of byte `i / 8`. Decoders accept only the canonical encoding and reject trailing bytes.
 //! `crates/blindlist-table/tests/fixtures` has a sample of each.
 //!
@@ -8,13 +9,14 @@
 //! |---|---|---|
 //! | `Delta` | `BLDL` | Entry count (u32); entries in increasing hash order: 1 (add) or 2 (replace) and a compact record, or 3 (remove) and a hash |
 //! | Snapshot | `BLTS` | `max_records` (u64); seed; the size of each leaf (u32), sub-table 0 first; for each nonempty leaf, a 512-byte bitmap of its occupied cells and their compact records |
-//! | Unlocated `Prefilter` | `BLPF` | `prefix_bits` (u8); hash list of exemptions; member count (u32); for each block, `n` (u32) and its words |
-//! | Located `Prefilter` | `BLLF` | `prefix_bits` (u8); two zero bytes; hash list of exemptions; member count (u32); for each block, `n` (u32) and the number of words in the blocks before it (u32); the words of all blocks |
-//! | Unlocated `PrefilterDelta` | `BLPD` | `prefix_bits` (u8); sequence of added members; sequence of the ranks of removed members in the previous set; hash list of the exemptions that appear or disappear |
-//! | Located `PrefilterDelta` | `BLLD` | As `BLPD`, with the sequence of the ranks of moved members in the previous set before the hash list |
+//! | Unlocated `Prefilter` | `BLPF` | `prefix_bits` (u8); hash lists of the exemptions and of the exceptions; member count (u32); for each block, `n` (u32) and its words |
+//! | Located `Prefilter` | `BLLF` | `prefix_bits` (u8); six zero bytes; hash lists of the exemptions and of the exceptions; member count (u32); for each block, `n` (u32) and the number of words in the blocks before it (u32); the words of all blocks |
+//! | Unlocated `PrefilterDelta` | `BLPD` | `prefix_bits` (u8); sequence of added members; sequence of the ranks of removed members in the previous set; hash lists of the exemptions and of the exceptions that appear or disappear |
+//! | Located `PrefilterDelta` | `BLLD` | As `BLPD`, with the sequence of the ranks of moved members in the previous set before the hash lists |
 //! | `PopularSites` | `BLPS` | Hash list |
 //!
 //! A hash list is a count (u32) and the hashes in increasing order. `prefilter::rice` specifies a sequence.
+//! Version 1 of a prefilter and its delta has no list of exceptions, two zero bytes instead of six, and no threat type in a member.
 
 /// Size of a format's magic and version.
 pub(crate) const FORMAT_HEADER_SIZE: usize = 5;

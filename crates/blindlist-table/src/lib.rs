@@ -50,8 +50,8 @@ pub use metadata::{
     METADATA_SHARD_COUNT, Metadata, MetadataKey, get_max_metadata_size, get_metadata_shard_index, write_metadata_entry,
 };
 pub use prefilter::{
-    LayeredPrefilter, Location, MAX_POPULAR_SITES, PREFIX_BITS_RANGE, PopularSites, Prefilter, PrefilterDelta,
-    PrefilterError, PrefilterFormat, SnapshotStorage,
+    FilterMatch, LayeredPrefilter, MAX_EXCEPTION_COUNT, MAX_POPULAR_SITES, PREFIX_BITS_RANGE, PopularSites, Prefilter,
+    PrefilterDelta, PrefilterError, PrefilterFormat, SnapshotStorage,
 };
 #[cfg(feature = "builder")]
 pub use prefilter::{PrefilterApplied, PrefilterState};

@@ -186,9 +186,14 @@ impl Record {
     }
 }
 
+/// Returns the record in the valid `cell`, or `None` if the cell is empty.
+pub(crate) fn get_cell_record(cell: &Cell) -> Option<CompactRecord<'_>> {
+    (cell[THREAT_CODE_OFFSET] != 0).then(|| CompactRecord::from_validated(cell))
+}
+
 /// Returns the hash of the record in the valid `cell`, or `None` if the cell is empty.
 pub(crate) fn get_cell_hash(cell: &Cell) -> Option<&[u8; 32]> {
-    (cell[THREAT_CODE_OFFSET] != 0).then(|| CompactRecord::from_validated(cell).hash())
+    get_cell_record(cell).map(CompactRecord::hash)
 }
 
 /// A valid record without its zero padding, as deltas and snapshots store it.

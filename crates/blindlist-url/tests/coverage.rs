@@ -42,3 +42,23 @@ fn exception_applies_only_if_it_matches_both_readings_of_the_path() {
         assert_eq!(url.is_entry_cancelled("v.example/", exception), expected, "path={path} exception={exception}");
     }
 }
+
+/// The client relies on this order to tell when no unanswered lookup can cancel an entry.
+#[test]
+fn exception_precedes_the_entries_that_it_cancels() {
+    let segments = ["/", "/a", "/b%2Fc", "/..%2F", "/%252e%252e", "/d%3F", "?q", "#/route", "#x?y/"];
+    let mut cancelled_count = 0;
+    for number in 0..segments.len().pow(3) {
+        let path: String = (0..3).map(|digit| segments[number / segments.len().pow(digit) % segments.len()]).collect();
+        let url = CanonicalUrl::parse(format!("https://a.www.v.example{path}").as_bytes()).unwrap();
+        let expressions = url.get_expressions();
+        for (entry_index, entry) in expressions.iter().enumerate() {
+            for (exception_index, exception) in expressions.iter().enumerate() {
+                let is_cancelled = url.is_entry_cancelled(entry, exception);
+                assert!(!is_cancelled || exception_index <= entry_index, "path={path} {entry} {exception}");
+                cancelled_count += usize::from(is_cancelled && exception_index < entry_index);
+            }
+        }
+    }
+    assert!(cancelled_count > 10_000, "cancelled_count={cancelled_count}");
+}

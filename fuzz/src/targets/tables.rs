@@ -13,13 +13,15 @@ use super::check_canonical;
 
 const SEED: [u8; 32] = [1; 32];
 /// The formats of the prefilter seeds. At 6 bits, records and popular sites share prefixes.
-const FORMATS: [PrefilterFormat; 6] = [
-    PrefilterFormat { prefix_bits: 6, is_located: false },
-    PrefilterFormat { prefix_bits: 6, is_located: true },
-    PrefilterFormat { prefix_bits: 40, is_located: false },
-    PrefilterFormat { prefix_bits: 45, is_located: true },
-    PrefilterFormat { prefix_bits: 64, is_located: false },
-    PrefilterFormat { prefix_bits: 63, is_located: true },
+const FORMATS: [PrefilterFormat; 8] = [
+    PrefilterFormat { prefix_bits: 6, is_located: false, is_typed: true },
+    PrefilterFormat { prefix_bits: 6, is_located: true, is_typed: true },
+    PrefilterFormat { prefix_bits: 40, is_located: false, is_typed: true },
+    PrefilterFormat { prefix_bits: 45, is_located: true, is_typed: true },
+    PrefilterFormat { prefix_bits: 62, is_located: false, is_typed: true },
+    PrefilterFormat { prefix_bits: 61, is_located: true, is_typed: true },
+    PrefilterFormat { prefix_bits: 64, is_located: false, is_typed: false },
+    PrefilterFormat { prefix_bits: 63, is_located: true, is_typed: false },
 ];
 
 pub static TABLE: LazyLock<Table> =
@@ -126,7 +128,7 @@ pub fn create_prefilter_seeds() -> Vec<Vec<u8>> {
 pub fn run_prefilter(input: &[u8]) -> bool {
     let layered = blindlist_table::LayeredPrefilter::open(std::sync::Arc::new(input.to_vec()), &[]);
     std::hint::black_box(
-        layered.iter().flat_map(|filter| (0..50).map(|index| filter.locate(&compute_hash(index)))).count(),
+        layered.iter().flat_map(|filter| (0..50).map(|index| filter.find_match(&compute_hash(index)))).count(),
     );
     let encode_filter = |filter: &Prefilter| {
         assert_eq!(layered.as_ref().unwrap().digest(), filter.digest());

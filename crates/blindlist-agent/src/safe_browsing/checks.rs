@@ -16,7 +16,8 @@ use super::error::ApiError;
 const MAX_ACTIVE_CALLERS: usize = 32;
 /// Of the endpoint's 64 connections. The rest are left to requests that need no slot.
 const MAX_WAITING_REQUESTS: usize = 48;
-/// With a tick of at most this, a request waits too briefly for [`MAX_WAITING_REQUESTS`] to apply.
+/// With a tick of at most this, a request waits too briefly for [`MAX_WAITING_REQUESTS`] to apply, and it waits for whole
+/// records rather than decisions.
 const MAX_SHORT_TICK: Duration = Duration::from_secs(1);
 
 /// Each unfinished check holds a clone, which keeps its caller active.
@@ -58,7 +59,7 @@ impl RequestChecker {
         let results = self.collect_results(caller, &urls, if can_wait { timeout } else { Duration::ZERO }).await;
         let has_valid_url = !results.iter().all(is_invalid_url);
         let errors = results.iter().enumerate().filter_map(|(index, result)| match *result {
-            CheckResult::Refused { reason, suspected } if !(has_valid_url && is_invalid_url(result)) => {
+            CheckResult::Refused { reason, suspected, .. } if !(has_valid_url && is_invalid_url(result)) => {
                 Some((index, reason, suspected))
             }
             _ => None,
@@ -91,6 +92,9 @@ impl RequestChecker {
         let sink = RequestSink { sender, caller_guard: self.activate_caller(caller) };
         let deadline = Instant::now() + timeout;
         let mut batch = CheckBatch::new(&self.checker, caller, urls);
+        if self.checker.get_link_profile().request_interval() > MAX_SHORT_TICK {
+            batch.accept_decisions();
+        }
         if sink.caller_guard.is_none() {
             batch.disable_lookups();
         }

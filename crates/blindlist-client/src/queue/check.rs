@@ -3,11 +3,13 @@
 use std::time::Duration;
 
 use blindlist_runtime::Time;
+use blindlist_table::ThreatType;
 use blindlist_url::{CanonicalUrl, CheckTarget, UrlDefect, hash_expression};
 
+use super::findings::{Findings, is_cancelled};
 use super::{Answer, FreshVersion, Hash, LookupTarget};
 use crate::versions::RUN_SLOT_COUNT;
-use crate::{CallerId, CheckEvent, CheckResult, CheckUpdate, EventSink, Match, Refusal};
+use crate::{CallerId, CheckEvent, CheckResult, CheckUpdate, EventSink, Refusal, Suspicion};
 
 /// A check weighs one more for each this many bytes of its URL, so that the weight limit bounds memory.
 const BYTES_PER_WEIGHT: usize = 1024;
@@ -17,6 +19,13 @@ const BYTES_PER_WEIGHT: usize = 1024;
 struct FilterAge {
     time: Time,
     age: Duration,
+}
+
+/// An expression whose prefix is in the prefilter.
+#[derive(Clone, Copy)]
+pub(crate) struct PrefixMatch {
+    pub expression_index: usize,
+    pub threat_type: Option<ThreatType>,
 }
 
 /// How a check was submitted.
@@ -40,8 +49,10 @@ pub(crate) struct Check {
     /// `None` for text without a host, which has no expressions.
     url: Option<CanonicalUrl>,
     hashes: Vec<Hash>,
-    /// The hashes that the prefilter matched when the check was last planned, unless they are verified to be absent.
-    pub filter_matches: Vec<Hash>,
+    /// What the prefilter matched when the check was last planned, unless it is cancelled or verified to be absent.
+    pub filter_matches: Vec<PrefixMatch>,
+    /// Whether the plan has applied the exceptions of the version that it looks up.
+    pub has_applied_exceptions: bool,
     pub deadline: Time,
     /// The position in the order of submission, from when the queue has accepted the check.
     pub(super) serial: Option<u64>,
@@ -54,10 +65,11 @@ pub(crate) struct Check {
     pub(super) remaining_count: usize,
     /// Whether this attempt leaves out lookups, so that it can only prove that the URL is listed.
     pub(super) has_deferred_targets: bool,
-    /// The listed expressions found in this attempt, with their indices.
-    pub(super) matches: Vec<(usize, Match)>,
-    is_suspected: bool,
-    has_reported_match: bool,
+    pub(super) findings: Findings,
+    /// What the provisional updates have reported.
+    suspicion: Suspicion,
+    /// The type of the threat that the last verified record of any attempt has left uncancelled.
+    found_threat_type: Option<ThreatType>,
     filter_age: Option<FilterAge>,
     /// What to report if the deadline passes.
     pub(super) refusal: Refusal,
@@ -81,6 +93,7 @@ impl Check {
             defect,
             hashes: expressions.map(|expression| hash_expression(&expression)).collect(),
             filter_matches: Vec::new(),
+            has_applied_exceptions: false,
             url,
             deadline,
             serial: None,
@@ -89,9 +102,9 @@ impl Check {
             overtake_limit: u64::MAX,
             remaining_count: 0,
             has_deferred_targets: false,
-            matches: Vec::new(),
-            is_suspected: false,
-            has_reported_match: false,
+            findings: Findings::default(),
+            suspicion: Suspicion::default(),
+            found_threat_type: None,
             filter_age: None,
             refusal: Refusal::Timeout,
         }
@@ -105,18 +118,44 @@ impl Check {
         self.filter_age = Some(FilterAge { time, age });
     }
 
-    /// Sends [`CheckUpdate::Suspected`] for a match of the prefilter, unless the check has sent a provisional update.
-    pub fn report_suspected(&mut self, now: Time) {
-        if !self.filter_matches.is_empty() && !std::mem::replace(&mut self.is_suspected, true) {
-            self.send_update(now, CheckUpdate::Suspected);
+    /// Removes the prefilter matches that an exception for one of the expressions `exception_indices` cancels.
+    pub fn cancel_filter_matches(&mut self, exception_indices: &[usize]) {
+        if let Some(url) = &self.url {
+            self.filter_matches.retain(|found| !is_cancelled(url, found.expression_index, exception_indices));
         }
     }
 
-    /// Sends [`CheckUpdate::FirstMatch`] once, if the check has a record of `version`.
-    pub(super) fn report_first_match(&mut self, now: Time, version: u64) {
-        if let Some((_, found)) = self.matches.first().filter(|_| !self.has_reported_match) {
-            self.send_update(now, CheckUpdate::FirstMatch { version, found: found.clone() });
-            (self.has_reported_match, self.is_suspected) = (true, true);
+    /// Starts an attempt whose plan has the lookups `targets`.
+    pub(super) fn start_attempt(&mut self, targets: &[LookupTarget]) {
+        let open_targets = if self.has_applied_exceptions { &[] } else { targets };
+        self.findings = Findings::new(open_targets.iter().filter_map(|target| self.find_index(&target.hash)).collect());
+    }
+
+    /// Removes the prefilter matches that the cache has disproved. It has answered all lookups other than `targets`.
+    pub(super) fn remove_disproved_matches(&mut self, targets: &[LookupTarget]) {
+        if self.findings.get_threat_type().is_none() {
+            let is_open = |index: usize| targets.iter().any(|target| target.hash == self.hashes[index]);
+            self.filter_matches.retain(|found| is_open(found.expression_index));
+            self.cancel_filter_matches(&Vec::from(self.findings.get_exception_indices()));
+        }
+    }
+
+    /// Sends [`CheckUpdate::Suspected`] for a match of the prefilter, unless the check has sent a provisional update.
+    pub fn report_suspected(&mut self, now: Time) {
+        if !self.filter_matches.is_empty() && !self.suspicion.is_suspected {
+            self.suspicion = Suspicion::new(self.filter_matches.iter().find_map(|found| found.threat_type));
+            self.send_update(now, None, self.suspicion.threat_type, CheckUpdate::Suspected);
+        }
+    }
+
+    /// Sends [`CheckUpdate::FirstMatch`] once, if the check has a threat of `version` that no exception can cancel.
+    pub(super) fn report_first_match(&mut self, now: Time, version: FreshVersion) {
+        if self.suspicion.verified_threat_type.is_none()
+            && let Some(found) = self.url.as_ref().and_then(|url| self.findings.get_decision(url))
+        {
+            self.suspicion = Suspicion::new_verified(found.threat_type);
+            let update = CheckUpdate::FirstMatch { version: version.number, found };
+            self.send_update(now, Some(version.valid_until), self.suspicion.threat_type, update);
         }
     }
 
@@ -124,19 +163,22 @@ impl Check {
         if let Refusal::NoFreshVersion { filter_age } | Refusal::LinksDisabled { filter_age } = &mut reason {
             *filter_age = self.filter_age.map(|FilterAge { time, age }| age + (now - time));
         }
-        self.send_update(now, CheckUpdate::Final(CheckResult::Refused { reason, suspected: self.is_suspected }));
+        let found =
+            self.found_threat_type.map_or_else(Suspicion::default, |threat_type| Suspicion::new(Some(threat_type)));
+        let suspicion = self.suspicion.merge(found);
+        self.send_update(now, None, suspicion.threat_type, CheckUpdate::Final(suspicion.into_refusal(reason)));
     }
 
     /// Keeps the first, most specific `capacity` of `targets` if the prefilter matches them all. More specific cached records count.
     ///
-    /// One record decides the verdict. If there is none among them, the next attempt continues with the others.
+    /// One threat record decides the verdict, since the exceptions that can cancel it are more specific. If there is none among them, the next attempt continues with the others.
     pub(super) fn defer_excess_targets(&mut self, targets: &mut Vec<LookupTarget>, capacity: usize) {
-        let has_excess = self.matches.len() + targets.len() > capacity;
+        let match_indices = self.findings.list_threat_indices();
+        let has_excess = match_indices.len() + targets.len() > capacity;
         // After a restart, the lookups must fit the slots for which the client is sure to keep a version.
         let capacity =
             if self.is_admitted { capacity.min((capacity / 2).max(RUN_SLOT_COUNT as usize)) } else { capacity };
         let capacity = if has_excess {
-            let match_indices = Vec::from_iter(self.matches.iter().map(|&(index, _)| index));
             let is_target = |hash: &Hash| targets.iter().any(|target| target.hash == *hash);
             let hashes = self.get_hashes().iter().enumerate();
             let candidates = hashes.filter(|(index, hash)| is_target(hash) || match_indices.contains(index));
@@ -144,8 +186,10 @@ impl Check {
         } else {
             capacity
         };
-        self.has_deferred_targets =
-            targets.len() > capacity && targets.iter().all(|target| self.filter_matches.contains(&target.hash));
+        let is_match = |target: &LookupTarget| {
+            self.filter_matches.iter().any(|found| self.hashes[found.expression_index] == target.hash)
+        };
+        self.has_deferred_targets = targets.len() > capacity && targets.iter().all(is_match);
         if self.has_deferred_targets {
             targets.truncate(capacity);
         }
@@ -156,29 +200,31 @@ impl Check {
     }
 
     pub(super) fn record_answer(&mut self, hash: &Hash, answer: &Answer) {
-        let (Some(record), Some(url)) = (answer, &self.url) else { return };
-        // This runs on the link thread, where building every expression of a long URL would delay the next request.
-        if let Some(index) = self.hashes.iter().position(|candidate| candidate == hash)
-            && let Some(threat_type) = record.threat_type()
-            && let Some(expression) = url.get_expression(index)
-        {
-            self.matches.push((index, Match { expression, threat_type, detail: record.detail().into() }));
+        let (Some(index), Some(url)) = (self.find_index(hash), &self.url) else { return };
+        self.findings.record_kind(url, index, answer.as_ref().map(|record| record.kind()));
+        if let Some(record) = answer {
+            self.findings.record_detail(index, record.detail());
+            self.found_threat_type = self.findings.get_threat_type();
         }
     }
 
-    pub fn send_answer(mut self, now: Time, FreshVersion { number: version, valid_until }: FreshVersion) {
-        self.matches.sort_by_key(|&(index, _)| index);
-        let matches: Vec<_> = self.matches.drain(..).map(|(_, found)| found).collect();
-        let result = match self.defect {
-            _ if !matches.is_empty() => CheckResult::Listed { version, matches },
-            Some(defect) => CheckResult::Refused { reason: Refusal::InvalidUrl(defect), suspected: self.is_suspected },
-            None => CheckResult::NotListed { version },
+    pub fn send_answer(self, now: Time, FreshVersion { number: version, valid_until }: FreshVersion) {
+        let matches = self.url.as_ref().map(|url| self.findings.list_matches(url)).unwrap_or_default();
+        let (threat_type, result) = match (matches.first(), self.defect) {
+            (Some(first), _) => (Some(first.threat_type), CheckResult::Listed { version, matches }),
+            (None, Some(defect)) => {
+                (self.suspicion.threat_type, self.suspicion.into_refusal(Refusal::InvalidUrl(defect)))
+            }
+            (None, None) => (None, CheckResult::NotListed { version }),
         };
-        let update = CheckUpdate::Final(result);
-        self.events.send_event(CheckEvent { check_id: self.id, time: now, valid_until: Some(valid_until), update });
+        self.send_update(now, Some(valid_until), threat_type, CheckUpdate::Final(result));
     }
 
-    fn send_update(&self, time: Time, update: CheckUpdate) {
-        self.events.send_event(CheckEvent { check_id: self.id, time, valid_until: None, update });
+    fn find_index(&self, hash: &Hash) -> Option<usize> {
+        self.hashes.iter().position(|candidate| candidate == hash)
+    }
+
+    fn send_update(&self, time: Time, valid_until: Option<Time>, threat_type: Option<ThreatType>, update: CheckUpdate) {
+        self.events.send_event(CheckEvent { check_id: self.id, time, valid_until, threat_type, update });
     }
 }

@@ -4,6 +4,7 @@
 mod caller;
 mod check;
 mod deferred;
+mod findings;
 mod slot_rate;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -14,9 +15,10 @@ use blindlist_runtime::Time;
 
 pub(crate) use self::caller::{Answer, Hash, LookupTarget};
 use self::caller::{Caller, Waiter};
-pub(crate) use self::check::{Check, CheckMode};
+pub(crate) use self::check::{Check, CheckMode, PrefixMatch};
 use self::deferred::DeferredWork;
 pub(crate) use self::deferred::SlotOutcome;
+use self::findings::Findings;
 pub(crate) use self::slot_rate::SlotRate;
 use crate::answered_version::AnsweredVersion;
 use crate::{CallerId, Refusal};
@@ -101,14 +103,13 @@ impl CheckQueue {
     /// Answers `check` from the cache and queues the `targets` that remain. Without `targets` it waits to be planned.
     pub fn submit_check(&mut self, now: Time, mut check: Check, mut targets: Option<Vec<LookupTarget>>) {
         let version = self.version.number;
+        check.start_attempt(targets.as_deref().unwrap_or_default());
         if let (Some(targets), Some(caller)) = (&mut targets, self.callers.get_mut(&check.caller)) {
             caller.last_used = now;
             targets.retain(|target| {
                 caller.get_cached_answer(target).map(|answer| check.record_answer(&target.hash, answer)).is_none()
             });
-            if check.matches.is_empty() {
-                check.filter_matches.retain(|hash| targets.iter().any(|target| target.hash == *hash));
-            }
+            check.remove_disproved_matches(targets);
         }
         check.report_suspected(now);
         if let Some(targets) = &mut targets {
@@ -117,7 +118,7 @@ impl CheckQueue {
         if targets.take_if(|targets| targets.is_empty()).is_some() && self.answered_version.record_answer(version) {
             return check.send_answer(now, self.version);
         }
-        check.report_first_match(now, version);
+        check.report_first_match(now, self.version);
         if let Err(reason) = self.admit_check(now, &mut check, targets.as_deref().unwrap_or_default()) {
             return check.send_refusal(now, reason);
         }
@@ -156,7 +157,7 @@ impl CheckQueue {
         waiters.retain(|waiter| is_waiting(&self.checks, waiter));
         waiters.sort_unstable();
         let mut checks: Vec<_> = waiters.iter().filter_map(|waiter| self.remove_check(waiter.check_serial)).collect();
-        checks.iter_mut().for_each(|check| check.matches.clear());
+        checks.iter_mut().for_each(|check| check.findings = Findings::default());
         checks
     }
 
@@ -330,14 +331,15 @@ impl CheckQueue {
         let Some(check) = self.checks.get_mut(&waiter.check_serial) else { return };
         check.record_answer(&lookup.target.hash, answer);
         check.remaining_count -= 1;
+        let version = FreshVersion { number: lookup.version, valid_until: expiry };
         if check.remaining_count > 0 {
-            check.report_first_match(now, lookup.version);
-        } else if check.has_deferred_targets && check.matches.is_empty()
+            check.report_first_match(now, version);
+        } else if check.has_deferred_targets && !check.findings.has_decision()
             || !self.answered_version.record_answer(lookup.version)
         {
             self.unplanned.push(waiter);
         } else if let Some(check) = self.remove_check(waiter.check_serial) {
-            check.send_answer(now, FreshVersion { number: lookup.version, valid_until: expiry });
+            check.send_answer(now, version);
         }
     }
 

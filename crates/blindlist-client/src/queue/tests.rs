@@ -3,11 +3,11 @@ use std::sync::mpsc::{self, Receiver, Sender};
 use std::time::Duration;
 
 use blindlist_runtime::{Random, SeededRandom};
-use blindlist_table::{Record, ThreatType};
+use blindlist_table::{Record, RecordKind, ThreatType};
 use blindlist_url::{CanonicalUrl, hash_expression};
 
 use super::*;
-use crate::{CheckEvent, CheckResult, CheckUpdate};
+use crate::{CheckEvent, CheckResult, CheckUpdate, Suspicion};
 
 const TIMEOUT: Duration = Duration::from_secs(3);
 
@@ -21,6 +21,12 @@ struct Fixture {
 /// An expression is listed in every second version, so an answer from the wrong version is a wrong answer.
 fn is_listed(version: u64, hash: &Hash) -> bool {
     (u64::from(hash[0]) + version).is_multiple_of(2)
+}
+
+/// Plans `check` as a prefilter does that matches every expression.
+fn match_every_expression(check: &mut Check) {
+    let create_match = |expression_index| PrefixMatch { expression_index, threat_type: Some(ThreatType::Unwanted) };
+    check.filter_matches = (0..check.get_hashes().len()).map(create_match).collect();
 }
 
 impl Fixture {
@@ -118,7 +124,7 @@ fn verified_absence_suppresses_suspected_for_its_caller_and_version_only() {
     let is_suspected = |fixture: &mut Fixture, caller: u64, url: &str| {
         let target = blindlist_url::CheckTarget::parse(url.as_bytes()).unwrap();
         let mut check = Check::new(0, CallerId(caller), target, fixture.now + TIMEOUT, fixture.sender.clone());
-        check.filter_matches = check.get_hashes().to_vec();
+        match_every_expression(&mut check);
         fixture.plan_check(check);
         let lookups = fixture.take_lookups(10);
         fixture.answer(&lookups);
@@ -290,10 +296,11 @@ fn first_record_is_provisional_and_the_result_has_every_match() {
     for is_refused in [false, true] {
         let mut fixture = Fixture::new(30);
         fixture.submit(1, 0, url);
-        let (listed, unlisted): (Vec<_>, Vec<_>) =
-            fixture.take_lookups(30).into_iter().partition(|lookup| is_listed(1, &lookup.target.hash));
-        assert!(listed.len() > 1);
-        fixture.answer(&listed);
+        let lookups = fixture.take_lookups(30);
+        let listed = Vec::from_iter(lookups.iter().filter(|lookup| is_listed(1, &lookup.target.hash)));
+        let (answered, remaining) = lookups.split_at(lookups.len() - 1);
+        assert!(listed.len() > 2);
+        fixture.answer(answered);
         let updates: Vec<_> = fixture.receiver.try_iter().map(|event| event.update).collect();
         let [CheckUpdate::FirstMatch { version: 1, found }] = &updates[..] else { panic!("{updates:?}") };
         assert_eq!(hash_expression(&found.expression), listed[0].target.hash);
@@ -301,10 +308,10 @@ fn first_record_is_provisional_and_the_result_has_every_match() {
             fixture.queue.expire_checks(fixture.now + TIMEOUT);
             assert_eq!(
                 fixture.take_results(),
-                [(1, CheckResult::Refused { reason: Refusal::Timeout, suspected: true })]
+                [(1, Suspicion::new_verified(ThreatType::Malware).into_refusal(Refusal::Timeout))]
             );
         } else {
-            fixture.answer(&unlisted);
+            fixture.answer(remaining);
             let results = fixture.take_results();
             assert!(
                 matches!(&results[..], [(1, CheckResult::Listed { version: 1, matches })] if matches.len() == listed.len())
@@ -391,7 +398,7 @@ fn prefilter_matches_beyond_the_capacity_are_looked_up_until_one_is_listed() {
         let mut fixture = Fixture::new(5);
         let target = blindlist_url::CheckTarget::parse(url).unwrap();
         let mut check = Check::new(0, CallerId(0), target, fixture.now + TIMEOUT, fixture.sender.clone());
-        check.filter_matches = check.get_hashes().to_vec();
+        match_every_expression(&mut check);
         fixture.plan_check(check);
         while let Some(lookup) = fixture.queue.take_lookup(fixture.now) {
             let record = Box::new(Record::new(lookup.target.hash, ThreatType::Malware, "").unwrap());
@@ -416,7 +423,7 @@ fn repeated_check_with_more_matches_than_the_capacity_is_answered_from_the_cache
     for expected_count in [5, 0] {
         let target = blindlist_url::CheckTarget::parse(b"http://a.test/1/2/3/page?query").unwrap();
         let mut check = Check::new(0, CallerId(0), target, fixture.now + TIMEOUT, fixture.sender.clone());
-        check.filter_matches = check.get_hashes().to_vec();
+        match_every_expression(&mut check);
         fixture.plan_check(check);
         let lookups = fixture.take_lookups(6);
         assert_eq!(lookups.len(), expected_count);
@@ -454,4 +461,83 @@ fn link_thread_leaves_the_answers_and_refusals_of_many_checks_to_the_worker() {
         }
         assert_eq!(fixture.take_outcomes(), Vec::from_iter((0..CHECK_COUNT).map(|id| (id, expected))));
     }
+}
+
+/// Answers `lookups` from a list with the `records`.
+fn answer_from(fixture: &mut Fixture, lookups: &[Lookup], records: &[(&str, RecordKind)]) {
+    for &lookup in lookups {
+        let found = records.iter().find(|(expression, _)| hash_expression(expression) == lookup.target.hash);
+        let record = found.map(|&(_, kind)| Box::new(Record::new(lookup.target.hash, kind, "detail").unwrap()));
+        fixture.queue.complete_lookup(fixture.now, lookup, Ok(record), Time::MAX);
+    }
+}
+
+#[test]
+fn exception_cancels_the_entries_that_cover_it_in_any_order_and_from_the_cache() {
+    let threat = RecordKind::Threat(ThreatType::Phishing);
+    let records = [
+        ("v.test/", threat),
+        ("v.test/kit/", threat),
+        ("v.test/allowed/", RecordKind::Exception),
+        ("v.test/allowed/bad", threat),
+        ("www.v.test/", RecordKind::Exception),
+    ];
+    for (url, expected) in [
+        ("v.test/allowed/page", &[][..]),
+        ("www.v.test/page", &[]),
+        ("v.test/page", &["v.test/"]),
+        ("v.test/allowed/bad", &["v.test/allowed/bad"]),
+        ("www.v.test/kit/page", &["v.test/kit/"]),
+        ("v.test/other/..%2Fallowed/page", &["v.test/"]),
+        ("v.test/allowed/..%2Fpage", &["v.test/"]),
+    ] {
+        for is_reversed in [false, true] {
+            let mut fixture = Fixture::new(30);
+            fixture.submit(0, 0, url);
+            let mut lookups = fixture.take_lookups(30);
+            if is_reversed {
+                lookups.reverse();
+            }
+            answer_from(&mut fixture, &lookups, &records);
+            fixture.submit(1, 0, url);
+            let updates = Vec::from_iter(fixture.receiver.try_iter().map(|event| event.update));
+            assert_eq!(updates.iter().filter(|update| matches!(update, CheckUpdate::Final(_))).count(), 2);
+            for update in updates {
+                let matches = match update {
+                    CheckUpdate::FirstMatch { found, .. } => vec![found.into()],
+                    CheckUpdate::Final(CheckResult::Listed { matches, .. }) => matches,
+                    CheckUpdate::Final(CheckResult::NotListed { .. }) => Vec::new(),
+                    update => panic!("url={url} update={update:?}"),
+                };
+                assert_eq!(Vec::from_iter(matches.iter().map(|found| &found.expression)), expected, "url={url}");
+            }
+        }
+    }
+}
+
+#[test]
+fn record_that_an_unanswered_lookup_could_cancel_is_no_decision() {
+    let mut fixture = Fixture::new(30);
+    fixture.submit(0, 0, "v.test/page");
+    let lookups = fixture.take_lookups(30);
+    answer_from(&mut fixture, &lookups[1..], &[("v.test/", ThreatType::Phishing.into())]);
+    assert_eq!(fixture.receiver.try_iter().count(), 0);
+    fixture.queue.expire_checks(fixture.now + TIMEOUT);
+    assert_eq!(
+        fixture.take_results(),
+        [(0, Suspicion::new(Some(ThreatType::Phishing)).into_refusal(Refusal::Timeout))]
+    );
+}
+
+#[test]
+fn exception_of_a_previous_version_cancels_nothing() {
+    let (mut fixture, entry) = (Fixture::new(30), ("v.test/", ThreatType::Phishing.into()));
+    fixture.submit(0, 0, "v.test/page");
+    let lookups = fixture.take_lookups(1);
+    answer_from(&mut fixture, &lookups, &[("v.test/page", RecordKind::Exception), entry]);
+    fixture.set_version(2);
+    let lookups = fixture.take_lookups(30);
+    answer_from(&mut fixture, &lookups, &[entry]);
+    let results = fixture.take_results();
+    assert!(matches!(results[..], [(0, CheckResult::Listed { version: 2, .. })]), "{results:?}");
 }

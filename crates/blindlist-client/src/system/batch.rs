@@ -1,12 +1,12 @@
 //! Checks of more URLs than the queue holds.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::mpsc;
 
 use blindlist_runtime::{Time, read_clock};
 
 use crate::queue::CheckMode;
-use crate::{CallerId, CheckEvent, CheckResult, CheckUpdate, Checker, EventSink, Refusal};
+use crate::{CallerId, CheckEvent, CheckResult, CheckUpdate, Checker, EventSink, Refusal, Suspicion};
 
 /// A batch fills the queue to its capacity divided by this: enough to use every slot, and short enough for the checks
 /// to finish in time when other callers take most of the slots.
@@ -24,19 +24,40 @@ pub struct CheckBatch<'a, Url> {
     unsent_indices: VecDeque<usize>,
     pending_count: usize,
     is_queue_full: bool,
+    accepts_decisions: bool,
+    /// The pending checks whose result is their verified decision.
+    decided_indices: BTreeSet<usize>,
 }
 
 impl<'a, Url: AsRef<[u8]>> CheckBatch<'a, Url> {
     /// Returns a batch that has submitted nothing.
     pub fn new(checker: &'a Checker, caller: CallerId, urls: &'a [Url]) -> Self {
-        let results = vec![CheckResult::Refused { reason: Refusal::Timeout, suspected: false }; urls.len()];
+        let results = vec![Suspicion::default().into_refusal(Refusal::Timeout); urls.len()];
         let (expiries, mode, unsent_indices) = (vec![None; urls.len()], CheckMode::Internal, (0..urls.len()).collect());
-        Self { checker, caller, urls, results, expiries, mode, unsent_indices, pending_count: 0, is_queue_full: false }
+        Self {
+            checker,
+            caller,
+            urls,
+            results,
+            expiries,
+            mode,
+            unsent_indices,
+            pending_count: 0,
+            is_queue_full: false,
+            accepts_decisions: false,
+            decided_indices: BTreeSet::new(),
+        }
     }
 
     /// Makes each later check end with [`Refusal::Timeout`] at once if it needs a slot.
     pub fn disable_lookups(&mut self) {
         self.mode = CheckMode::Local;
+    }
+
+    /// Makes a [verified decision](CheckUpdate::FirstMatch) the URL's result, as one match with an empty detail, unless a
+    /// whole answer arrives before the batch is complete.
+    pub fn accept_decisions(&mut self) {
+        self.accepts_decisions = true;
     }
 
     /// Returns whether to submit another check rather than wait for an event.
@@ -62,11 +83,27 @@ impl<'a, Url: AsRef<[u8]>> CheckBatch<'a, Url> {
     /// Records an event of this batch, and returns the URL's result if that is final.
     pub fn handle_event(&mut self, event: CheckEvent) -> Option<&CheckResult> {
         let index = event.check_id as usize;
-        let CheckUpdate::Final(result) = event.update else {
-            self.results[index] = CheckResult::Refused { reason: Refusal::Timeout, suspected: true };
-            return None;
+        let result = match event.update {
+            CheckUpdate::Final(result) => result,
+            CheckUpdate::FirstMatch { version, found } if self.accepts_decisions => {
+                self.results[index] = CheckResult::Listed { version, matches: vec![found.into()] };
+                self.expiries[index] = event.valid_until;
+                self.decided_indices.insert(index);
+                return None;
+            }
+            CheckUpdate::FirstMatch { found, .. } => {
+                self.results[index] = Suspicion::new_verified(found.threat_type).into_refusal(Refusal::Timeout);
+                return None;
+            }
+            CheckUpdate::Suspected => {
+                self.results[index] = Suspicion::new(event.threat_type).into_refusal(Refusal::Timeout);
+                return None;
+            }
         };
         self.pending_count -= 1;
+        if self.decided_indices.remove(&index) && matches!(result, CheckResult::Refused { .. }) {
+            return Some(&self.results[index]);
+        }
         // The refusal is final only if no other check of the batch can make room.
         self.is_queue_full =
             self.pending_count > 0 && matches!(result, CheckResult::Refused { reason: Refusal::QueueFull, .. });
@@ -78,9 +115,9 @@ impl<'a, Url: AsRef<[u8]>> CheckBatch<'a, Url> {
         Some(&self.results[index])
     }
 
-    /// Returns whether every URL has its final result.
+    /// Returns whether every URL has its final result, or an accepted decision.
     pub fn is_complete(&self) -> bool {
-        self.pending_count == 0 && self.unsent_indices.is_empty()
+        self.pending_count == self.decided_indices.len() && self.unsent_indices.is_empty()
     }
 
     /// Returns the results in input order. That of an unfinished check is [`Refusal::Timeout`].
@@ -98,8 +135,8 @@ impl<'a, Url: AsRef<[u8]>> CheckBatch<'a, Url> {
     /// Waits for no slot, because other answers would expire meanwhile.
     fn replace_expired_result(&mut self, index: usize) {
         let mut result = self.checker.wait_for_result(self.caller, CheckMode::Local, self.urls[index].as_ref());
-        if let CheckResult::Refused { suspected, .. } = &mut result {
-            *suspected |= matches!(self.results[index], CheckResult::Listed { .. });
+        if let CheckResult::Refused { reason, .. } = result {
+            result = self.results[index].get_suspicion().merge(result.get_suspicion()).into_refusal(reason);
         }
         self.results[index] = result;
     }
@@ -115,7 +152,7 @@ impl Checker {
             CheckUpdate::Final(result) => Some(result),
             CheckUpdate::Suspected | CheckUpdate::FirstMatch { .. } => None,
         });
-        result.unwrap_or(CheckResult::Refused { reason: Refusal::Stopped, suspected: false })
+        result.unwrap_or(Suspicion::default().into_refusal(Refusal::Stopped))
     }
 
     /// Checks `urls`, paced to the client's slots, and blocks until all have a result. The results are in input order.

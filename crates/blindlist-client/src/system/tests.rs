@@ -13,7 +13,7 @@ use std::time::Duration;
 use blindlist_protocol::*;
 use blindlist_runtime::{FileDisk, InlineExecutor, Now, SeededRandom, read_clock};
 use blindlist_server::FilterWriter;
-use blindlist_table::{Location, PopularSites, PrefilterState, Record, Table, ThreatType};
+use blindlist_table::{FilterMatch, PopularSites, PrefilterState, Record, Table, ThreatType};
 use blindlist_url::hash_expression;
 
 use super::file_store::{FileStore, list_entries};
@@ -271,14 +271,14 @@ fn snapshot_that_is_changed_or_truncated_after_the_load_proves_no_absence() {
     let path = find_entry(&find_entry(&fixture.get_path("state"), "generation"), "snapshot");
     let (contents, file) = (fs::read(&path).unwrap(), File::options().write(true).open(path).unwrap());
     let count_locations = |location| {
-        (0..RECORD_COUNT).filter(|&index| filter.contents.filter.locate(&compute_hash(index)) == location).count()
+        (0..RECORD_COUNT).filter(|&index| filter.contents.filter.find_match(&compute_hash(index)) == location).count()
     };
     assert!(count_locations(None) == 0 && filter.contents.filter.scrub_snapshot(0).is_ok());
     let offset = contents.len() - 32;
     file.write_all_at(&[&contents[offset + 8..][..8], &contents[offset..][..8]].concat(), offset as u64).unwrap();
     for size in [contents.len(), 4096, 0] {
         file.set_len(size as u64).unwrap();
-        assert!(count_locations(Some(Location::Absent)) == 0 && count_locations(None) > 0, "size={size}");
+        assert!(count_locations(Some(FilterMatch::Absent)) == 0 && count_locations(None) > 0, "size={size}");
         assert!(filter.contents.filter.scrub_snapshot(0).is_err(), "size={size}");
     }
 }
@@ -422,7 +422,12 @@ fn cancellation_skips_the_check_of_a_batch_with_the_same_id() {
     CheckBatch::new(&checker, CallerId(0), &["batch.test"]).submit_check(&batch_sender);
     checker.submit_check(read_clock(), CallerId(0), 0, b"single.test", &sender);
     checker.cancel_check(read_clock(), CallerId(0), 0);
-    let expected = CheckUpdate::Final(CheckResult::Refused { reason: Refusal::Cancelled, suspected: false });
+    let expected = CheckUpdate::Final(CheckResult::Refused {
+        reason: Refusal::Cancelled,
+        suspected: false,
+        threat_type: None,
+        verified_threat_type: None,
+    });
     assert_eq!([batch_events, events].map(|events| Some(events.try_recv().ok()?.update)), [None, Some(expected)]);
 }
 
@@ -497,7 +502,8 @@ fn state_directory_of_release_0_2_0_opens() {
         let store = StateDirectory::open(&state).open_store(&trust);
         let filter = store.load_filter(&trust).unwrap();
         // The second site is in the log, and not in the snapshot.
-        let is_matched = |site| filter.contents.filter.locate(&hash_expression(site)).unwrap() != Location::Absent;
+        let is_matched =
+            |site| filter.contents.filter.find_match(&hash_expression(site)).unwrap() != FilterMatch::Absent;
         assert_eq!(["listed-3.example/", "added.example/", "unlisted.example/"].map(is_matched), [true, true, false]);
         assert_eq!((filter.version.manifest().deployment, store.save_filter(&filter)), (trust.deployment_id(), Ok(())));
     }

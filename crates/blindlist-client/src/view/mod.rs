@@ -5,15 +5,15 @@ use std::time::Duration;
 
 use blindlist_protocol::{Manifest, SlotKind, VersionId};
 use blindlist_runtime::{Now, Time};
-use blindlist_table::Location;
+use blindlist_table::FilterMatch;
 
 use crate::answered_version::AnsweredVersion;
 use crate::prefilter::VersionedFilter;
-use crate::queue::{Check, FreshVersion, Hash, LookupTarget};
+use crate::queue::{Check, FreshVersion, Hash, LookupTarget, PrefixMatch};
 
 /// What a check needs under one revision of the [`ListView`].
 pub(crate) enum CheckPlan {
-    /// Nothing: no expression is listed in `version`.
+    /// Nothing: no expression is listed in `version`, or exceptions cancel those that may be.
     NotListed { version: FreshVersion },
     /// These lookups in the view's version.
     Lookups(Vec<LookupTarget>),
@@ -148,22 +148,16 @@ impl ListView {
     ///
     /// The link thread must not call this: a read from the disk would delay it according to the URL.
     pub fn plan_check(&self, now: Now, check: &mut Check) -> CheckPlan {
-        // A damaged block may hold any prefix. A repair now would show this check, so that is left to the scrub.
-        let locations = check.get_hashes().iter().map(|hash| {
-            let locate = |filter: &VersionedFilter| filter.contents.filter.locate(hash).unwrap_or(Location::Unknown);
-            self.filter.as_ref().map_or(Location::Absent, locate)
-        });
-        let (matches, unmatched): (Vec<_>, Vec<_>) =
-            check.get_hashes().iter().copied().zip(locations).partition(|(_, location)| *location != Location::Absent);
+        let expressions = self.match_expressions(check);
         if let Some(filter) = &self.filter {
             check.set_filter_age(
                 now.time,
                 Duration::from_secs(now.unix_seconds.saturating_sub(filter.version.manifest().issue_time)),
             );
         }
-        check.filter_matches = matches.iter().map(|&(hash, _)| hash).collect();
+        let has_matches = !check.filter_matches.is_empty();
         if let Some(version) = self.get_fresh_filter_number(now.time)
-            && matches.is_empty()
+            && !has_matches
             && !self.answered_version.is_above(version)
         {
             return CheckPlan::NotListed {
@@ -174,28 +168,59 @@ impl ListView {
             || self.is_filter_expected(now.time) && !self.is_filter_current()
             || self.answered_version.is_above(self.version.number)
             // An older version than the prefilter's cannot clear its match.
-            || !matches.is_empty() && self.get_newest_number() > self.version.number
+            || has_matches && self.get_newest_number() > self.version.number
         {
             return CheckPlan::Wait;
         }
+        // Another version's prefilter has other exceptions, so every expression is then looked up.
+        check.has_applied_exceptions = self.is_filter_current();
+        let is_match = |index: &usize| check.filter_matches.iter().any(|found| found.expression_index == *index);
+        let (mut indices, other_indices): (Vec<_>, Vec<_>) = (0..expressions.len()).partition(is_match);
+        if !check.has_applied_exceptions {
+            // The matches stay first, since they are the likely records.
+            indices.extend(other_indices);
+        }
         let mut targets = Vec::new();
-        // The matches of another version's prefilter stay first, since they are the likely records.
-        for (hash, location) in matches.into_iter().chain(unmatched) {
-            self.add_targets(&mut targets, hash, location);
+        for index in indices {
+            self.add_targets(&mut targets, check.get_hashes()[index], expressions[index]);
         }
         if targets.is_empty() { CheckPlan::NotListed { version: self.version } } else { CheckPlan::Lookups(targets) }
     }
 
-    /// Adds the lookups that decide whether `hash`, which the prefilter has at `location`, is listed.
+    /// Returns what the prefilter states about each expression of `check`, which keeps the matches that no exception of
+    /// that prefilter cancels.
+    fn match_expressions(&self, check: &mut Check) -> Vec<FilterMatch> {
+        // A damaged block may hold any prefix. A repair now would show this check, so that is left to the scrub.
+        let damaged = FilterMatch::Prefix { subtable: None, threat_type: None };
+        let find_match = |hash| match &self.filter {
+            Some(filter) => filter.contents.filter.find_match(hash).unwrap_or(damaged),
+            None => FilterMatch::Absent,
+        };
+        let (expressions, mut exception_indices) =
+            (Vec::from_iter(check.get_hashes().iter().map(find_match)), Vec::new());
+        check.filter_matches.clear();
+        for (expression_index, found) in expressions.iter().enumerate() {
+            match *found {
+                FilterMatch::Absent => {}
+                FilterMatch::Exception => exception_indices.push(expression_index),
+                FilterMatch::Prefix { threat_type, .. } => {
+                    check.filter_matches.push(PrefixMatch { expression_index, threat_type })
+                }
+            }
+        }
+        check.cancel_filter_matches(&exception_indices);
+        expressions
+    }
+
+    /// Adds the lookups that find the record with `hash`, about which the prefilter states `found`.
     ///
-    /// One row proves absence only if the prefilter of this very version has exactly one pair for the prefix.
-    fn add_targets(&self, targets: &mut Vec<LookupTarget>, hash: Hash, location: Location) {
-        let subtables: &[u8] = match (self.slot_kind, location, self.is_filter_current()) {
-            (_, Location::Absent, true) => &[],
+    /// One row proves absence only if the prefilter of this very version has the prefix in exactly one sub-table.
+    fn add_targets(&self, targets: &mut Vec<LookupTarget>, hash: Hash, found: FilterMatch) {
+        let subtables: &[u8] = match (self.slot_kind, found, self.is_filter_current()) {
             (SlotKind::Paired, ..) => &[0],
-            (_, Location::Subtable(subtable), true) => &[subtable],
-            (_, Location::Subtable(subtable), false) => &[subtable, 1 - subtable],
-            (_, Location::Absent | Location::Unknown, _) => &[0, 1],
+            (_, FilterMatch::Prefix { subtable: Some(subtable), .. }, true) => &[subtable],
+            (_, FilterMatch::Prefix { subtable: Some(subtable), .. }, false) => &[subtable, 1 - subtable],
+            _ => &[0, 1],
         };
         targets.extend(subtables.iter().map(|&subtable| LookupTarget { hash, subtable }));
     }

@@ -168,6 +168,11 @@ fn refusal_of_a_url_in_an_unreadable_block_is_suspected() {
     view.plan_check(Now { time: Time(1), ..Now::default() }, &mut check);
     check.report_suspected(Time(1));
     check.send_refusal(Time(1), Refusal::Timeout);
-    let expected = CheckUpdate::Final(CheckResult::Refused { reason: Refusal::Timeout, suspected: true });
+    let expected = CheckUpdate::Final(CheckResult::Refused {
+        reason: Refusal::Timeout,
+        suspected: true,
+        threat_type: None,
+        verified_threat_type: None,
+    });
     assert_eq!(events.try_iter().last().unwrap().update, expected);
 }

@@ -126,7 +126,7 @@ impl Statistics {
         match &outcome.result {
             CheckResult::Listed { .. } => self.listed.record_wait(outcome.end - start),
             CheckResult::NotListed { .. } => self.not_listed.record_wait(outcome.end - start),
-            CheckResult::Refused { reason, suspected } => {
+            CheckResult::Refused { reason, suspected, .. } => {
                 *self.refusals.entry(reason.code().to_owned()).or_default() += 1;
                 self.suspected_refusal_count += u64::from(*suspected);
             }

@@ -144,7 +144,7 @@ impl VersionBuilder {
     ) -> Result<ProposedVersion, HistoryError> {
         self.try_seeds(None, |seed| Ok(table.apply_delta(&delta, seed).map(drop)?))?;
         drop(delta);
-        let prefilter = build_prefilter(&self.trust, &table, &self.popular_sites.clone().unwrap_or_default())?;
+        let prefilter = build_prefilter(&self.trust, &table, &self.popular_sites.clone().unwrap_or_default(), true)?;
         let filter = prefilter.as_ref().map(|state| describe_prefilter(state, None));
         let digests = (!metadata.is_empty())
             .then(|| MetadataDigests { changes: Digest::default(), contents: ByteArray(metadata.compute_digest()) });
@@ -204,7 +204,7 @@ impl VersionBuilder {
             }
             let new_sites = current_sites.as_ref().is_some_and(|current| *current != sites).then(|| sites.clone());
             self.try_seeds(Some(list.table().seed()), |seed| {
-                list.stage_delta(delta, geometry, seed, new_sites.as_ref())
+                list.stage_delta(delta, geometry, seed, new_sites.as_ref(), true)
             })?;
             let is_false_match = |hash: &&[u8; 32]| list.has_prefix_collision(hash) && !contains(&sites, hash);
             additions = exempt_hashes.iter().filter(is_false_match).collect();

@@ -14,7 +14,7 @@ use blindlist_table::{Prefilter, PrefilterDelta};
 
 const DAY_SECONDS: u64 = 24 * 3600;
 const DELTA_RETENTION_SECONDS: u64 = 14 * DAY_SECONDS;
-/// How long a snapshot stays after its successor was issued. 48 MB take a day at 4.5 kbit/s.
+/// How long a snapshot stays after its successor was issued. 52 MB take a day at 4.8 kbit/s.
 const SNAPSHOT_RETENTION_SECONDS: u64 = DAY_SECONDS;
 /// A snapshot is also written when the deltas since the last one exceed an eighth of it by this many bytes.
 const MIN_SNAPSHOT_SAVING: u64 = 64 << 10;
@@ -64,8 +64,9 @@ impl FilterWriter {
         // One delta covers the versions that this publisher has missed, which spares clients a snapshot.
         if pointer.version.number < version.number
             && let Some(base) = self.load_filter(&pointer, pointer.version)
+            && let Some(delta) = base.compute_delta(filter)
         {
-            self.append_delta(&mut pointer, newest, &base.compute_delta(filter).encode())?;
+            self.append_delta(&mut pointer, newest, &delta.encode())?;
         }
         if pointer.version != version {
             pointer = empty;
@@ -163,8 +164,9 @@ impl FilterWriter {
                 && let Some(included) = self.list_included_deltas(parts)
                 && let Some(base) = self.load_filter(pointer, first.delta.parent)
                 && let Some(filter) = self.load_filter(pointer, pointer.version)
+                && let Some(merged) = base.compute_delta(&filter)
             {
-                let delta = self.write_delta(first.delta.parent, certified, &base.compute_delta(&filter).encode())?;
+                let delta = self.write_delta(first.delta.parent, certified, &merged.encode())?;
                 let index = encode(&included);
                 let range = RangeEntry { delta, index: Some(FileId::compute(&index)), issue_time };
                 range.get_index_file().map_or(Ok(()), |(name, _)| self.disk.save_file(&name, &[&index]))?;

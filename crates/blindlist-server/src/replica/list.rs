@@ -10,8 +10,8 @@ use blindlist_protocol::{
     is_successor_number,
 };
 use blindlist_table::{
-    Applied, Delta, Geometry, METADATA_SHARD_COUNT, Metadata, PopularSites, PrefilterApplied, PrefilterState, ROW_SIZE,
-    SUBTABLE_COUNT, Seed, Table, TableDiff,
+    Applied, Delta, Geometry, METADATA_SHARD_COUNT, Metadata, PopularSites, PrefilterApplied, PrefilterError,
+    PrefilterFormat, PrefilterState, ROW_SIZE, SUBTABLE_COUNT, Seed, Table, TableDiff,
 };
 
 use super::files::{FileKind, HistoryError, VersionFile, check_field};
@@ -41,10 +41,18 @@ struct VersionTransition {
     filter_delta: Option<Vec<u8>>,
 }
 
+/// What restores the prefilter of the newest saved version.
+#[expect(clippy::large_enum_variant, reason = "a list has at most one")]
+enum PrefilterChange {
+    Applied(PrefilterApplied),
+    /// The staged version has another format, to which no delta leads. Clients download a snapshot.
+    Replaced(PrefilterState),
+}
+
 /// The change from the newest saved version to the staged one.
 struct StagedChange {
     table: Applied,
-    prefilter: Option<PrefilterApplied>,
+    prefilter: Option<PrefilterChange>,
     filter_delta: Option<Vec<u8>>,
     /// `None` until the result has been checked against a manifest, or described by one.
     signed: Option<Delegated<Manifest>>,
@@ -84,9 +92,26 @@ pub(crate) fn build_prefilter(
     trust: &Trust,
     table: &Table,
     popular_sites: &PopularSites,
+    is_typed: bool,
 ) -> Result<Option<PrefilterState>, HistoryError> {
-    let build = |format| PrefilterState::from_table(format, table, popular_sites);
+    let build = |format| PrefilterState::from_table(PrefilterFormat { is_typed, ..format }, table, popular_sites);
     Ok(trust.link_profile().get_prefilter_format().map(build).transpose()?)
+}
+
+/// Updates `state` for `applied`, the last change of `table`. On error `state` is unchanged.
+fn update_prefilter(
+    state: &mut PrefilterState,
+    applied: &Applied,
+    table: &Table,
+    new_popular_sites: Option<&PopularSites>,
+    is_typed: bool,
+) -> Result<PrefilterChange, PrefilterError> {
+    let format = PrefilterFormat { is_typed, ..state.filter().format() };
+    if format == state.filter().format() {
+        return state.apply_delta(applied, table, new_popular_sites).map(PrefilterChange::Applied);
+    }
+    let converted = PrefilterState::from_table(format, table, new_popular_sites.unwrap_or(state.popular_sites()))?;
+    Ok(PrefilterChange::Replaced(std::mem::replace(state, converted)))
 }
 
 /// Returns the digests of `prefilter`. Without `filter_delta`, the size keeps clients from requesting one.
@@ -125,7 +150,8 @@ impl List {
     /// Rebuilds the table and the prefilter of a snapshot file, and checks them against its manifest.
     pub fn from_snapshot(trust: &Trust, file: &VersionFile<'_>) -> Result<Self, HistoryError> {
         let table = Table::decode_snapshot(trust.get_layout(file.manifest()).geometry, file.payload)?;
-        let prefilter = build_prefilter(trust, &table, &decode_popular_sites(file)?.unwrap_or_default())?;
+        let popular_sites = decode_popular_sites(file)?.unwrap_or_default();
+        let prefilter = build_prefilter(trust, &table, &popular_sites, file.manifest().has_typed_prefilter())?;
         let list = Self::new(table, prefilter, file.apply_metadata(&Metadata::default())?, file.signed.clone());
         list.check_contents(file.manifest())?;
         Ok(list)
@@ -165,6 +191,7 @@ impl List {
             geometry,
             &manifest.seed.0,
             decode_popular_sites(file)?.as_ref(),
+            manifest.has_typed_prefilter(),
         )?;
         self.check_contents(manifest).inspect_err(|_| self.discard_staged())?;
         self.set_staged_file(file, metadata);
@@ -178,9 +205,13 @@ impl List {
         geometry: Geometry,
         seed: &Seed,
         new_popular_sites: Option<&PopularSites>,
+        has_typed_prefilter: bool,
     ) -> Result<(), HistoryError> {
         let table = self.table.apply_delta_with_geometry(delta, geometry, seed)?;
-        let applied = self.prefilter.as_mut().map(|state| state.apply_delta(&table, &self.table, new_popular_sites));
+        let applied = self
+            .prefilter
+            .as_mut()
+            .map(|state| update_prefilter(state, &table, &self.table, new_popular_sites, has_typed_prefilter));
         let prefilter = match applied.transpose() {
             Ok(prefilter) => prefilter,
             Err(error) => {
@@ -188,7 +219,10 @@ impl List {
                 return Err(error.into());
             }
         };
-        let filter_delta = prefilter.as_ref().map(|applied| applied.delta().encode());
+        let filter_delta = match &prefilter {
+            Some(PrefilterChange::Applied(applied)) => Some(applied.delta().encode()),
+            _ => None,
+        };
         let metadata = VersionMetadata::default();
         self.staged = Some(StagedChange { table, prefilter, filter_delta, signed: None, file: Vec::new(), metadata });
         Ok(())
@@ -213,8 +247,10 @@ impl List {
     pub fn discard_staged(&mut self) {
         let Some(staged) = self.staged.take() else { return };
         self.table.undo(staged.table);
-        if let (Some(state), Some(applied)) = (&mut self.prefilter, staged.prefilter) {
-            state.undo(applied);
+        match (&mut self.prefilter, staged.prefilter) {
+            (Some(state), Some(PrefilterChange::Applied(applied))) => state.undo(applied),
+            (Some(state), Some(PrefilterChange::Replaced(previous))) => *state = previous,
+            _ => {}
         }
     }
 

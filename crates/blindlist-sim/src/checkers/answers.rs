@@ -7,20 +7,40 @@ use blindlist_client::Match;
 use blindlist_protocol::{Operator, Role};
 use blindlist_runtime::Time;
 use blindlist_runtime::simulation::HostId;
+use blindlist_table::RecordKind;
 use blindlist_url::hash_expression;
 
 use crate::Cluster;
-use crate::ledger::Ledger;
+use crate::ledger::{Ledger, List};
 use crate::workload::{PendingCheck, list_url_expressions};
 
-/// Returns the records of `url` in `version`.
+/// Returns the expressions of `url` that are no exception in `list`, and that no exception cancels.
+///
+/// It shares no code with the client. Of two expressions of one URL, the one with the shorter host and path covers the other.
+pub(super) fn list_uncancelled_expressions(list: &List, url: &str) -> Vec<String> {
+    let is_exception =
+        |text: &String| list.get(&hash_expression(text)).is_some_and(|record| record.kind() == RecordKind::Exception);
+    let (exceptions, mut expressions): (Vec<_>, Vec<_>) = list_url_expressions(url).into_iter().partition(is_exception);
+    let measure_parts =
+        |text: &str| text.split_once('/').map(|(host, path)| (host.len(), path.len())).unwrap_or_default();
+    expressions.retain(|expression| {
+        let (host_size, path_size) = measure_parts(expression);
+        exceptions
+            .iter()
+            .map(|exception| measure_parts(exception))
+            .all(|sizes| sizes.0 < host_size || sizes.1 < path_size)
+    });
+    expressions
+}
+
+/// Returns the entries that list `url` in `version`.
 pub(super) fn find_matches(ledger: &Ledger, url: &str, version: u64) -> Result<Vec<Match>, String> {
     let list = ledger.get_list(version).ok_or_else(|| format!("{url} was answered from unsaved version {version}"))?;
     let find_match = |expression: String| {
         let record = list.get(&hash_expression(&expression))?;
         Some(Match { expression, threat_type: record.threat_type()?, detail: record.detail().to_owned() })
     };
-    Ok(list_url_expressions(url).into_iter().filter_map(find_match).collect())
+    Ok(list_uncancelled_expressions(list, url).into_iter().filter_map(find_match).collect())
 }
 
 /// Compares the `matches` of `url` with the contents of `version`.

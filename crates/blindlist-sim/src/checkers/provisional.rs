@@ -1,9 +1,9 @@
 //! P2 for provisional results: each is true of the prefilter or version behind it, and none is left out.
 
-use blindlist_client::{CheckResult, CheckUpdate};
+use blindlist_client::{CheckResult, CheckUpdate, ThreatType};
 use blindlist_url::hash_expression;
 
-use super::answers::find_matches;
+use super::answers::{find_matches, list_uncancelled_expressions};
 use crate::ledger::Ledger;
 use crate::workload::{PendingCheck, list_url_expressions};
 
@@ -19,17 +19,23 @@ pub(crate) fn check_provisional_results(
         |condition, text| if condition { Ok(()) } else { Err(format!("{url} {text}: {updates:?}, then {result:?}")) };
     for (index, provisional) in updates.iter().enumerate() {
         if let CheckUpdate::FirstMatch { version, found } = &provisional.update {
-            require(find_matches(ledger, url, *version)?.contains(found), "had a wrong first match")?;
+            require(
+                find_matches(ledger, url, *version)?
+                    .iter()
+                    .any(|other| (&other.expression, other.threat_type) == (&found.expression, found.threat_type)),
+                "had a wrong first match",
+            )?;
+            require(provisional.threat_type == Some(found.threat_type), "had a first match with two threat types")?;
             require(index + 1 == updates.len(), "had a provisional result after its first match")?;
         } else {
             // The prefilter may have advanced between the submission and the update.
             let filter_numbers = || check.filter_number.into_iter().chain(provisional.filter_number);
             let numbers = filter_numbers().min().unwrap_or(0)..=filter_numbers().max().unwrap_or(0);
-            let has_match = |number| prefix_bits.is_some_and(|bits| has_prefix_match(ledger, url, number, bits));
-            require(
-                index == 0 && ledger.iter_numbers(numbers).any(has_match),
-                "was suspected without a match of its prefilter",
-            )?;
+            let list_types = |number| list_prefix_types(ledger, url, number, prefix_bits);
+            let threat_types = Vec::from_iter(ledger.iter_numbers(numbers).flat_map(list_types));
+            require(index == 0 && !threat_types.is_empty(), "was suspected without a match of its prefilter")?;
+            let has_type = provisional.threat_type.is_some_and(|threat_type| threat_types.contains(&threat_type));
+            require(has_type, "was suspected of another threat than its prefilter has")?;
         }
     }
     let list_listed = |number| find_matches(ledger, url, number).into_iter().flatten().map(|found| found.expression);
@@ -46,22 +52,48 @@ pub(crate) fn check_provisional_results(
             updates.first().is_some_and(|first| first.update == CheckUpdate::Suspected && first.is_immediate);
         require(is_suspected, "is in its client's prefilter and was not suspected at once")?;
     }
+    let has_first_match = updates.last().is_some_and(|last| last.update != CheckUpdate::Suspected);
     match result {
-        CheckResult::Refused { suspected, .. } => {
-            require(*suspected != updates.is_empty(), "has a wrong suspected flag")
+        CheckResult::Refused { suspected, threat_type, verified_threat_type, .. } => {
+            let reported_type = updates.last().and_then(|last| last.threat_type);
+            let decided_type = reported_type.filter(|_| has_first_match);
+            require(*verified_threat_type == decided_type, "has a wrong verified_threat_type")?;
+            // A record that an unanswered lookup might have cancelled is suspected without an update.
+            let is_found =
+                !has_first_match && threat_type.is_some_and(|threat_type| has_record(ledger, url, threat_type));
+            require(*threat_type == reported_type || is_found, "was refused with a wrong threat_type")?;
+            require(*suspected == threat_type.is_some(), "has a wrong suspected flag")
         }
-        CheckResult::Listed { matches, .. } if matches.len() > 1 && !check.may_be_cached => {
-            let has_first_match = updates.last().is_some_and(|last| last.update != CheckUpdate::Suspected);
+        // Without the version's prefilter, the last lookup may be the one that rules out an exception.
+        CheckResult::Listed { matches, version }
+            if matches.len() > 1 && !check.may_be_cached && check.filter_number == Some(*version) =>
+        {
             require(has_first_match, "needed several records and had no first match")
         }
         _ => Ok(()),
     }
 }
 
-/// Returns whether the version `number` has a record with the first `prefix_bits` of an expression of `url`.
-fn has_prefix_match(ledger: &Ledger, url: &str, number: u64, prefix_bits: u8) -> bool {
+/// Returns whether any version has a record of `threat_type` for an expression of `url`.
+fn has_record(ledger: &Ledger, url: &str, threat_type: ThreatType) -> bool {
+    let hashes = Vec::from_iter(list_url_expressions(url).iter().map(|text| hash_expression(text)));
+    let lists = ledger.iter_numbers(..).filter_map(|number| ledger.get_list(number));
+    lists
+        .flat_map(|list| hashes.iter().filter_map(|hash| list.get(hash)))
+        .any(|record| record.threat_type() == Some(threat_type))
+}
+
+/// Returns the threat type that the prefilter of the version `number` has for each uncancelled expression of `url`.
+fn list_prefix_types(ledger: &Ledger, url: &str, number: u64, prefix_bits: Option<u8>) -> Vec<ThreatType> {
+    let (Some(list), Some(prefix_bits)) = (ledger.get_list(number), prefix_bits) else { return Vec::new() };
     let get_prefix =
-        |hash: &[u8; 32]| u64::from_be_bytes(std::array::from_fn(|index| hash[index])) >> (64 - prefix_bits);
-    let prefixes = Vec::from_iter(list_url_expressions(url).iter().map(|text| get_prefix(&hash_expression(text))));
-    ledger.get_list(number).is_some_and(|list| list.keys().any(|hash| prefixes.contains(&get_prefix(hash))))
+        |hash: [u8; 32]| u64::from_be_bytes(std::array::from_fn(|index| hash[index])) >> (64 - prefix_bits);
+    let find_type = |expression: &String| {
+        let prefix = get_prefix(hash_expression(expression));
+        list.values()
+            .filter(|record| get_prefix(record.hash()) == prefix)
+            .filter_map(|record| record.threat_type())
+            .min()
+    };
+    list_uncancelled_expressions(list, url).iter().filter_map(find_type).collect()
 }

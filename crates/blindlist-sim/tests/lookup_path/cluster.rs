@@ -222,7 +222,7 @@ impl Cluster {
                     (version, matches.into_iter().map(|found| found.detail).collect())
                 }
                 CheckUpdate::Final(CheckResult::NotListed { version }) => (version, Vec::new()),
-                CheckUpdate::Final(CheckResult::Refused { reason, suspected }) => {
+                CheckUpdate::Final(CheckResult::Refused { reason, suspected, .. }) => {
                     results.refusals.push(reason);
                     results.suspected_refusal_count += usize::from(suspected);
                     continue;

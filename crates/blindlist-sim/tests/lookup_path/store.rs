@@ -45,10 +45,11 @@ pub struct History {
 impl History {
     pub fn publish(&mut self, deployment: &Deployment, changes: Vec<Change>) {
         let trust = Trust::new(&deployment.trust).unwrap();
-        let format = trust
-            .link_profile()
-            .get_prefilter_format()
-            .unwrap_or(PrefilterFormat { prefix_bits: 40, is_located: false });
+        let format = trust.link_profile().get_prefilter_format().unwrap_or(PrefilterFormat {
+            prefix_bits: 40,
+            is_located: false,
+            is_typed: true,
+        });
         let parent = self.versions.last();
         let mut table =
             parent.map_or_else(|| Table::new(trust.initial_geometry(), [0; 32]), |parent| parent.table.clone());

@@ -89,9 +89,9 @@ impl Fleet {
 #[test]
 fn update_of_any_size_reaches_clients_within_five_minutes() {
     let mut fleet = Fleet::start(400_000, 20);
-    // In this sparse table, 500 additions have the 2.3 KB of 300 in a full one, and 900 are about the most for the lanes.
+    // In this sparse table, 500 additions have the 2.3 KB of 300 in a full one, and 850 are about the most for the lanes.
     for (change_count, uses_lane) in
-        [(300, true), (500, true), (900, true), (1000, false), (10_000, false), (300_000, false)]
+        [(300, true), (500, true), (850, true), (1000, false), (10_000, false), (300_000, false)]
     {
         fleet.publish_additions(change_count);
         let seconds = (1..=300).find(|_| fleet.run_one_second());

@@ -72,7 +72,12 @@ pub fn wake_client_after_updates(planted_bug: Option<PlantedBug>) -> TestResult 
     }
     simulation.run_with_fault(Fault::Hosts(vec![client], HostFault::Suspend), 2 * BEYOND_FRESHNESS)?;
     simulation.start_fault(Fault::Hosts(vec![client], HostFault::Isolate));
-    let expected = CheckResult::Refused { reason: Refusal::NoFreshVersion { filter_age: None }, suspected: false };
+    let expected = CheckResult::Refused {
+        reason: Refusal::NoFreshVersion { filter_age: None },
+        suspected: false,
+        threat_type: None,
+        verified_threat_type: None,
+    };
     assert_eq!(simulation.check_url(client, URL)?, expected);
     simulation.finish()
 }

@@ -3,11 +3,11 @@
 use std::fs;
 use std::path::PathBuf;
 
-use blindlist_protocol::{DeploymentSpec, Digest, NodeId};
+use blindlist_protocol::{Delegated, DeploymentSpec, Digest, FilterFile, FilterPointer, NodeId};
 use blindlist_runtime::simulation::SimulatedDisk;
 use blindlist_runtime::{Disk, SeededRandom};
 use blindlist_server::*;
-use blindlist_table::{Change, PopularSites};
+use blindlist_table::{Change, FilterMatch, PopularSites, Prefilter, PrefilterDelta, Record, RecordKind, ThreatType};
 
 use crate::cluster::*;
 
@@ -59,6 +59,50 @@ fn committed_directory_is_loaded_and_its_staged_version_is_completed() {
     cluster.start_hosts(&B);
     cluster.wait_for_stores(&STORES, 3);
     (1..).zip(list_fixture_changes()).for_each(|(number, changes)| cluster.record_confirmation(number, changes));
+    cluster.check_history(&STORES);
+}
+
+/// Returns the pointer of the static files of the version `number`, and its first snapshot.
+fn read_static_files(cluster: &mut Cluster, number: u64) -> (FilterPointer, Prefilter) {
+    cluster.wait_until("the static files are written", |cluster| {
+        cluster.get_publisher_status(PUBLISHER).unwrap().filter_file_version == Some(number)
+    });
+    let bytes = cluster.filter_disk.read_file(FilterPointer::NAME).unwrap();
+    let pointer = Delegated::<FilterPointer>::decode_file(&bytes).unwrap().0.get_unverified().clone();
+    let snapshot = cluster.filter_disk.read_file(&pointer.snapshots[0].get_name()).unwrap();
+    (pointer, Prefilter::decode(&snapshot).unwrap())
+}
+
+#[test]
+fn first_new_version_converts_the_prefilter() {
+    let mut cluster = Cluster::new(&create_fixture_spec(), DEPLOYMENT_SEED);
+    A.iter().for_each(|&host| load_fixture(cluster.world.get_disk(host), |name| name != SEED_FILE_NAME));
+    cluster.start_hosts(&STORES);
+    cluster.wait_for_stores(&STORES, 3);
+    (1..).zip(list_fixture_changes()).for_each(|(number, changes)| cluster.record_confirmation(number, changes));
+    cluster.start_hosts(&[PUBLISHER]);
+    assert!(!read_static_files(&mut cluster, 3).1.format().is_typed);
+
+    let converted = cluster.publish(Vec::new()).version;
+    let (_, mut filter) = read_static_files(&mut cluster, converted);
+    let threat = FilterMatch::Prefix { subtable: None, threat_type: Some(ThreatType::Malware) };
+    assert_eq!(filter.find_match(&compute_hash(1)), threat);
+    cluster.wait_for_stores(&STORES, converted);
+    let digests = cluster.get_manifest(B[0], converted).filter.unwrap();
+    assert_eq!((digests.filter.0, digests.delta_size), (filter.digest(), u64::MAX));
+
+    cluster.publish(vec![Change::Upsert(Record::new(compute_hash(1), RecordKind::Exception, "").unwrap())]);
+    let (pointer, _) = read_static_files(&mut cluster, converted + 1);
+    let [range] = &pointer.ranges[..] else { panic!("the pointer has {} ranges", pointer.ranges.len()) };
+    let bytes = cluster.filter_disk.read_file(&range.delta.get_name()).unwrap();
+    let delta = PrefilterDelta::decode(FilterFile::decode(&bytes).unwrap().payload).unwrap();
+    cluster.wait_for_stores(&STORES, converted + 1);
+    filter.apply_delta(&delta, &cluster.get_manifest(B[0], converted + 1).filter.unwrap().filter.0).unwrap();
+    assert_eq!(filter.find_match(&compute_hash(1)), FilterMatch::Exception);
+    // One store replays its own files across the conversion, and one those of its peers.
+    cluster.restart_hosts(&[A[0], PUBLISHER]);
+    cluster.wipe_hosts(&[B[0]]);
+    cluster.publish_versions(1);
     cluster.check_history(&STORES);
 }
 

@@ -5,7 +5,7 @@ use std::sync::{Arc, Mutex};
 use blindlist_protocol::messages::ObjectName;
 use blindlist_protocol::*;
 use blindlist_runtime::{Disk, Executor, Job};
-use blindlist_table::{Change, PopularSites, Prefilter, PrefilterDelta};
+use blindlist_table::{Change, MAX_EXCEPTION_COUNT, PopularSites, Prefilter, PrefilterDelta, Record, RecordKind};
 
 use crate::cluster::*;
 
@@ -62,6 +62,19 @@ fn clients_can_walk_the_deltas_from_files_and_from_stores() {
     }
     assert_eq!(filter.digest(), expected.digest());
     assert!(filter.contains(&compute_hash(505)) && !filter.contains(&compute_hash(7)));
+}
+
+#[test]
+fn too_many_exceptions_are_refused_and_the_next_publication_is_saved() {
+    let mut spec = create_spec();
+    (spec.generation.prefilter_bits, spec.generation.max_records) = (Some(40), 40_000);
+    let mut cluster = Cluster::start(&spec, 1);
+    let create_exception = |index| Change::Upsert(Record::new(compute_hash(index), RecordKind::Exception, "").unwrap());
+    cluster.submit_changes(PUBLISHER, (0..=MAX_EXCEPTION_COUNT as u64).map(create_exception).collect());
+    let message = cluster.wait_for_outcome(PUBLISHER).unwrap_err().to_string();
+    assert!(message.contains("would have 32769 exceptions, and the prefilter holds at most 32768"), "{message}");
+    assert_eq!(cluster.publish(vec![create_exception(0)]).record_count, 100);
+    cluster.check_history(&STORES);
 }
 
 #[test]

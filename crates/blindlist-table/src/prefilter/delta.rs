@@ -2,29 +2,28 @@
 
 use std::fmt;
 
+use super::PrefilterError;
 use super::format::{Magics, PrefilterFormat};
-use super::hash_list::{read_hashes, write_hashes};
+use super::hash_list::{HashLists, read_hashes};
 use super::rice::Sequence;
-use super::{MAX_POPULAR_SITES, PrefilterError};
-use crate::encoding::{DecodeError, Format, Reader};
+use crate::encoding::{DecodeError, Reader};
 use crate::geometry::MAX_RECORDS;
 
-const MAGICS: Magics =
-    Magics { unlocated: Format { magic: "BLPD", version: 1 }, located: Format { magic: "BLLD", version: 1 } };
-/// A new popular-site list can remove every exemption and add as many.
-const MAX_TOGGLED_EXEMPTIONS: usize = 2 * MAX_POPULAR_SITES;
+const MAGICS: Magics = Magics { unlocated: "BLPD", located: "BLLD" };
 
 /// A difference of member sets: a member that two records share is removed only with the second of them.
+///
+/// A change of threat type removes one member and adds another.
 #[derive(Clone, PartialEq, Eq)]
 pub struct PrefilterDelta {
     pub(super) format: PrefilterFormat,
     pub(super) added_members: Sequence,
     /// Indices into the sorted members of the previous filter. At 16M records an index has 24 bits.
     pub(super) removed_ranks: Sequence,
-    /// Like `removed_ranks`, for the pairs whose sub-table changes. Empty unless `format.is_located`.
+    /// Like `removed_ranks`, for the members whose sub-table changes. Empty unless `format.is_located`.
     pub(super) moved_ranks: Sequence,
-    /// The symmetric difference of the exemptions.
-    pub(super) toggled_exemptions: Vec<[u8; 32]>,
+    /// The symmetric difference of the exemptions, and that of the exceptions.
+    pub(super) toggled_hashes: HashLists,
 }
 
 impl PrefilterDelta {
@@ -38,7 +37,7 @@ impl PrefilterDelta {
         self.removed_ranks.len()
     }
 
-    /// Returns the number of pairs whose sub-table changes.
+    /// Returns the number of members whose sub-table changes.
     pub fn moved_count(&self) -> usize {
         self.moved_ranks.len()
     }
@@ -58,7 +57,7 @@ impl PrefilterDelta {
         if self.format.is_located {
             self.moved_ranks.write_to(&mut bytes);
         }
-        write_hashes(&self.toggled_exemptions, &mut bytes);
+        self.toggled_hashes.write_to(self.format, &mut bytes);
         bytes
     }
 
@@ -73,9 +72,10 @@ impl PrefilterDelta {
         let removed_ranks = Sequence::read_from(&mut reader, MAX_RECORDS)?;
         let moved_ranks =
             if format.is_located { Sequence::read_from(&mut reader, MAX_RECORDS)? } else { Sequence::default() };
-        let toggled_exemptions = read_hashes(&mut reader, MAX_TOGGLED_EXEMPTIONS)?;
+        // A delta can remove every hash and add as many.
+        let toggled_hashes = HashLists::read_from(format, |max_count| read_hashes(&mut reader, 2 * max_count))?;
         reader.finish()?;
-        Ok(Self { format, added_members, removed_ranks, moved_ranks, toggled_exemptions })
+        Ok(Self { format, added_members, removed_ranks, moved_ranks, toggled_hashes })
     }
 }
 

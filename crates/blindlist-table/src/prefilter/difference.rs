@@ -1,12 +1,16 @@
 //! The delta between any two prefilters, which replaces the deltas of all versions between them.
 
+use super::hash_list::HashLists;
 use super::rice::Sequence;
 use super::set::MemberSet;
 use super::{Prefilter, PrefilterDelta, toggle_sorted};
 
 impl Prefilter {
-    /// Returns the delta that turns this filter into `target`, which must have the same format.
-    pub fn compute_delta(&self, target: &Self) -> PrefilterDelta {
+    /// Returns the delta that turns this filter into `target`, or `None` if their formats differ.
+    pub fn compute_delta(&self, target: &Self) -> Option<PrefilterDelta> {
+        if self.format != target.format {
+            return None;
+        }
         let old = iter_changed_blocks(&self.members, &target.members);
         let mut new = iter_changed_blocks(&target.members, &self.members).map(|(_, member)| member).peekable();
         let (mut added, mut removed) = (Vec::new(), Vec::new());
@@ -21,16 +25,15 @@ impl Prefilter {
         let (moved, removed): (Vec<_>, Vec<_>) = removed.into_iter().partition(is_moved);
         let (moved_ranks, moved_members): (Vec<_>, Vec<_>) =
             moved.into_iter().map(|(rank, member)| (rank, member ^ 1)).unzip();
-        let (mut added_members, mut toggled_exemptions) = (Vec::new(), Vec::new());
+        let mut added_members = Vec::new();
         toggle_sorted(&added, &moved_members, &mut added_members);
-        toggle_sorted(&self.exemptions, &target.exemptions, &mut toggled_exemptions);
-        PrefilterDelta {
+        Some(PrefilterDelta {
             format: self.format,
             added_members: Sequence::new(&added_members),
             removed_ranks: Sequence::new(&Vec::from_iter(removed.into_iter().map(|(rank, _)| rank))),
             moved_ranks: Sequence::new(&moved_ranks),
-            toggled_exemptions,
-        }
+            toggled_hashes: HashLists::combine([&self.hashes, &target.hashes]),
+        })
     }
 }
 

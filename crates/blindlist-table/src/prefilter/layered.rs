@@ -13,10 +13,11 @@ use twox_hash::XxHash3_64;
 
 use super::bits::Word;
 use super::block::{Block, NOT_CANONICAL};
+use super::hash_list::HashLists;
 use super::rice::Sequence;
 use super::set::{encode_blocks, flip_lowest_bit, get_base, get_block_bits};
 use super::snapshot::{SnapshotIndex, SnapshotStorage, write_snapshot};
-use super::{Location, PrefilterDelta, PrefilterError, compute_digest, get_location, toggle_sorted};
+use super::{FilterMatch, PrefilterDelta, PrefilterError, cancel_pairs, compute_digest, toggle_sorted};
 use crate::encoding::DecodeError;
 
 /// The most toggled members, 8 bytes each, that a filter holds beside its snapshot.
@@ -53,7 +54,7 @@ pub struct LayeredPrefilter {
     snapshot: Arc<Snapshot>,
     /// The sorted symmetric difference of the members and those of the snapshot.
     toggled_members: Vec<u64>,
-    exemptions: Vec<[u8; 32]>,
+    hashes: HashLists,
     /// For each block, and for the end, the index of its first element of `toggled_members`.
     toggled_offsets: Vec<u32>,
     blocks: Vec<BlockSummary>,
@@ -68,7 +69,7 @@ impl LayeredPrefilter {
         let index = SnapshotIndex::parse(&*snapshot)?;
         let mut filter = Self {
             toggled_members: cancel_pairs(changes.iter().flat_map(|delta| delta.added_members.iter())),
-            exemptions: toggle_exemptions(&index.exemptions, changes.iter()),
+            hashes: toggle_hashes(&index.hashes, changes.iter()),
             toggled_offsets: Vec::new(),
             blocks: Vec::new(),
             digest: [0; 32],
@@ -105,9 +106,12 @@ impl LayeredPrefilter {
         self.digest
     }
 
-    /// Returns the sub-tables that can hold the record with `hash`, or `None` if the block of the snapshot that decides
+    /// Returns what the filter states about `hash`, or `None` if the block of the snapshot that decides
     /// it cannot be read or has changed since [`open`](Self::open).
-    pub fn locate(&self, hash: &[u8; 32]) -> Option<Location> {
+    pub fn find_match(&self, hash: &[u8; 32]) -> Option<FilterMatch> {
+        if let Some(found) = self.hashes.find_match(hash) {
+            return Some(found);
+        }
         let SnapshotIndex { format, suffix_bits, .. } = self.snapshot.index;
         let candidates = format.get_candidate_members(hash);
         let block_index = candidates.start().unbounded_shr(suffix_bits) as usize;
@@ -116,7 +120,7 @@ impl LayeredPrefilter {
             self.get_toggled_members(block_index).iter().copied().filter(|member| candidates.contains(member));
         let members =
             toggle_streams(block.iter_range(suffix_bits, candidates.clone()).map(|entry| entry.value), toggled);
-        Some(get_location(format, &self.exemptions, hash, members))
+        Some(format.describe_members(members))
     }
 
     /// Verifies 256 evenly spaced blocks of the snapshot. Consecutive values of `round` cover all blocks.
@@ -144,7 +148,7 @@ impl LayeredPrefilter {
         let mut successor = Self {
             snapshot: Arc::clone(&self.snapshot),
             toggled_members: Vec::with_capacity(max_toggled_count),
-            exemptions: toggle_exemptions(&self.exemptions, deltas.iter().copied()),
+            hashes: toggle_hashes(&self.hashes, deltas.iter().copied()),
             toggled_offsets: Vec::new(),
             blocks: self.blocks.clone(),
             digest: [0; 32],
@@ -186,22 +190,16 @@ impl LayeredPrefilter {
         });
         let block_bits = get_block_bits(member_count).min(format.member_bits());
         let blocks = encode_blocks(format.member_bits(), block_bits, updated_blocks.flatten());
-        write_snapshot(
-            format,
-            &toggle_exemptions(&self.exemptions, deltas.iter().copied()),
-            member_count,
-            blocks,
-            output,
-        )?;
+        write_snapshot(format, &toggle_hashes(&self.hashes, deltas.iter().copied()), member_count, blocks, output)?;
         Ok(result)
     }
 
-    /// Returns the members and exemptions that differ from those of `earlier`, which must share the snapshot, or else
+    /// Returns the members and hashes that differ from those of `earlier`, which must share the snapshot, or else
     /// from those of the snapshot.
     pub fn get_changes(&self, earlier: Option<&Self>) -> PrefilterDelta {
-        let (earlier_members, earlier_exemptions) = match earlier {
-            Some(earlier) => (&earlier.toggled_members[..], &earlier.exemptions),
-            None => (&[][..], &self.snapshot.index.exemptions),
+        let (earlier_members, earlier_hashes) = match earlier {
+            Some(earlier) => (&earlier.toggled_members[..], &earlier.hashes),
+            None => (&[][..], &self.snapshot.index.hashes),
         };
         let members: Vec<_> = toggle_streams(self.toggled_members.iter(), earlier_members.iter()).copied().collect();
         PrefilterDelta {
@@ -209,7 +207,7 @@ impl LayeredPrefilter {
             added_members: Sequence::new(&members),
             removed_ranks: Sequence::default(),
             moved_ranks: Sequence::default(),
-            toggled_exemptions: toggle_streams(self.exemptions.iter(), earlier_exemptions.iter()).copied().collect(),
+            toggled_hashes: HashLists::combine([&self.hashes, earlier_hashes]),
         }
     }
 
@@ -303,7 +301,7 @@ impl LayeredPrefilter {
 
     fn update_digest(&mut self) {
         let block_digests: Vec<_> = self.blocks.iter().map(|block| block.digest).collect();
-        self.digest = compute_digest(self.snapshot.index.format, &block_digests, &self.exemptions);
+        self.digest = compute_digest(self.snapshot.index.format, &block_digests, &self.hashes);
     }
 }
 
@@ -357,18 +355,8 @@ impl<Values: Iterator<Item = u64>> DeltaCursor<Values> {
     }
 }
 
-fn toggle_exemptions<'a>(
-    exemptions: &'a [[u8; 32]],
-    deltas: impl Iterator<Item = &'a PrefilterDelta>,
-) -> Vec<[u8; 32]> {
-    cancel_pairs(deltas.flat_map(|delta| &delta.toggled_exemptions).chain(exemptions).copied())
-}
-
-/// Returns the sorted values that occur an odd number of times.
-fn cancel_pairs<T: Ord + Copy>(values: impl Iterator<Item = T>) -> Vec<T> {
-    let mut values: Vec<_> = values.collect();
-    values.sort_unstable();
-    values.chunk_by(T::eq).filter(|run| run.len() % 2 == 1).map(|run| run[0]).collect()
+fn toggle_hashes<'a>(hashes: &'a HashLists, deltas: impl Iterator<Item = &'a PrefilterDelta> + Clone) -> HashLists {
+    HashLists::combine(deltas.map(|delta| &delta.toggled_hashes).chain([hashes]))
 }
 
 /// Returns the symmetric difference of two strictly increasing sequences.

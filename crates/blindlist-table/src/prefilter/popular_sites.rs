@@ -52,9 +52,9 @@ impl PopularSites {
 
     /// Returns the hashes that have the same prefix as `hash`.
     pub(super) fn find_by_prefix(&self, format: PrefilterFormat, hash: &[u8; 32]) -> impl Iterator<Item = &[u8; 32]> {
-        let member = format.get_member(hash, 0);
-        let start = self.0.partition_point(|hash| format.get_member(hash, 0) < member);
-        self.0[start..].iter().take_while(move |hash| format.get_member(hash, 0) == member)
+        let prefix = format.get_prefix(hash);
+        let start = self.0.partition_point(|hash| format.get_prefix(hash) < prefix);
+        self.0[start..].iter().take_while(move |hash| format.get_prefix(hash) == prefix)
     }
 }
 

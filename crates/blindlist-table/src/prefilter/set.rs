@@ -42,8 +42,8 @@ impl MemberSet {
         &self.block_digests
     }
 
-    /// Returns the members in `range`, whose ends may differ only in bit 0. Such a range lies in one block, because a
-    /// set has fewer blocks than half of its possible members.
+    /// Returns the members in `range`, whose ends may differ only in their low 3 bits. Such a range lies in one block,
+    /// because a set has one block, or at most one for each 1,024 possible members.
     pub(super) fn iter_range(&self, range: RangeInclusive<u64>) -> impl Iterator<Item = u64> {
         let block = &self.blocks[self.get_block_index(*range.start())];
         block.iter_range(self.suffix_bits(), range).map(|entry| entry.value)

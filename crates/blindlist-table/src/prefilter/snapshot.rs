@@ -5,21 +5,24 @@
 
 use std::io::{self, Cursor, Read, Seek, Write};
 
+use super::Prefilter;
 use super::bits::Word;
 use super::block::{Block, count_words};
 use super::format::{HEADER_SIZE, Magics, PrefilterFormat};
-use super::hash_list::{read_hashes, write_hashes};
+use super::hash_list::{HashLists, read_hashes};
 use super::set::{MemberSet, get_block_bits};
-use super::{MAX_POPULAR_SITES, Prefilter};
-use crate::encoding::{DecodeError, Format, Reader};
+use crate::encoding::{DecodeError, Reader};
 use crate::geometry::MAX_RECORDS;
 
-const MAGICS: Magics =
-    Magics { unlocated: Format { magic: "BLPF", version: 1 }, located: Format { magic: "BLLF", version: 1 } };
+const MAGICS: Magics = Magics { unlocated: "BLPF", located: "BLLF" };
 /// A count and a word offset.
 const DIRECTORY_ENTRY_SIZE: usize = 8;
-/// Follows the header of a located snapshot.
-const PADDING: [u8; size_of::<Word>() - HEADER_SIZE] = [0; _];
+
+/// Returns the zeros after the header that align the words of a located snapshot. Format 2 has one more `u32` count.
+fn get_padding(format: PrefilterFormat) -> Vec<u8> {
+    let size = size_of::<Word>() - HEADER_SIZE + if format.is_typed { size_of::<u32>() } else { 0 };
+    vec![0; if format.is_located { size } else { 0 }]
+}
 
 /// Holds an encoded prefilter, such as a file does. A read may fail, or return other bytes than the previous one.
 pub trait SnapshotStorage: Send + Sync {
@@ -48,7 +51,7 @@ impl Prefilter {
         let blocks = self.members.blocks();
         let mut output =
             Cursor::new(Vec::with_capacity(blocks.iter().map(|block| 9 + size_of_val(block.words())).sum()));
-        write_snapshot(self.format, &self.exemptions, self.members.len(), blocks.iter().cloned(), &mut output)
+        write_snapshot(self.format, &self.hashes, self.members.len(), blocks.iter().cloned(), &mut output)
             .expect("a write to a vector succeeds");
         output.into_inner()
     }
@@ -59,23 +62,21 @@ impl Prefilter {
         let copy_block =
             |block_index| index.read_block(&bytes, block_index)?.copy_canonical(index.suffix_bits, &mut values);
         let blocks = (0..index.blocks.len()).map(copy_block).collect::<Result<_, _>>()?;
-        Ok(Self::from_parts(index.format, MemberSet::from_blocks(index.format.member_bits(), blocks), index.exemptions))
+        Ok(Self::from_parts(index.format, MemberSet::from_blocks(index.format.member_bits(), blocks), index.hashes))
     }
 }
 
 /// Writes the encoding of a filter with `member_count` members to the empty `output`.
 pub(super) fn write_snapshot(
     format: PrefilterFormat,
-    exemptions: &[[u8; 32]],
+    hashes: &HashLists,
     member_count: usize,
     blocks: impl Iterator<Item = Block>,
     output: &mut (impl Write + Seek + ?Sized),
 ) -> io::Result<()> {
     let mut header = format.encode_header(&MAGICS);
-    if format.is_located {
-        header.extend(PADDING);
-    }
-    write_hashes(exemptions, &mut header);
+    header.extend(get_padding(format));
+    hashes.write_to(format, &mut header);
     header.extend((member_count as u32).to_le_bytes());
     let directory_size = if format.is_located { DIRECTORY_ENTRY_SIZE << get_block_bits(member_count) } else { 0 };
     output.write_all(&vec![0; header.len() + directory_size])?;
@@ -102,7 +103,7 @@ pub(super) struct BlockExtent {
 /// The header of an encoding, and the extents of its blocks.
 pub(super) struct SnapshotIndex {
     pub(super) format: PrefilterFormat,
-    pub(super) exemptions: Vec<[u8; 32]>,
+    pub(super) hashes: HashLists,
     pub(super) suffix_bits: u32,
     pub(super) blocks: Vec<BlockExtent>,
 }
@@ -131,10 +132,10 @@ impl StorageReader<'_> {
         Reader(&self.read_bytes(4)?).read_u32()
     }
 
-    fn read_exemptions(&mut self) -> Result<Vec<[u8; 32]>, DecodeError> {
+    fn read_hashes(&mut self, max_count: usize) -> Result<Vec<[u8; 32]>, DecodeError> {
         let count = self.read_u32()?;
-        let hashes = self.read_bytes(if count as usize > MAX_POPULAR_SITES { 0 } else { 32 * count as usize })?;
-        read_hashes(&mut Reader(&[&count.to_le_bytes()[..], &hashes].concat()), MAX_POPULAR_SITES)
+        let hashes = self.read_bytes(if count as usize > max_count { 0 } else { 32 * count as usize })?;
+        read_hashes(&mut Reader(&[&count.to_le_bytes()[..], &hashes].concat()), max_count)
     }
 }
 
@@ -144,10 +145,11 @@ impl SnapshotIndex {
         const WRONG_SUM: DecodeError = DecodeError::Invalid("block counts do not sum to the member count");
         let mut reader = StorageReader { storage, offset: 0, size: storage.get_size().unwrap_or(0) };
         let format = PrefilterFormat::decode_header(Reader(&reader.read_bytes(HEADER_SIZE)?).read_array()?, &MAGICS)?;
-        if format.is_located && reader.read_bytes(PADDING.len())? != PADDING {
+        let padding = get_padding(format);
+        if reader.read_bytes(padding.len())? != padding {
             return Err(DecodeError::Invalid("header padding is not zero"));
         }
-        let exemptions = reader.read_exemptions()?;
+        let hashes = HashLists::read_from(format, |max_count| reader.read_hashes(max_count))?;
         let mut remaining_count = reader.read_u32()?;
         if u64::from(remaining_count) > MAX_RECORDS.min(1 << format.member_bits().min(u32::BITS)) {
             return Err(DecodeError::Invalid("member count exceeds the largest possible set"));
@@ -170,7 +172,7 @@ impl SnapshotIndex {
             return Err(WRONG_SUM);
         }
         match reader.size - reader.offset {
-            0 => Ok(Self { format, exemptions, suffix_bits, blocks }),
+            0 => Ok(Self { format, hashes, suffix_bits, blocks }),
             count => Err(DecodeError::TrailingBytes { count: count as usize }),
         }
     }

@@ -3,14 +3,15 @@
 use std::collections::BTreeMap;
 use std::fmt;
 
+use super::hash_list::{HashLists, MAX_EXCEPTION_COUNT};
 use super::rice::Sequence;
 use super::set::MemberSet;
-use super::{PopularSites, Prefilter, PrefilterDelta, PrefilterError, PrefilterFormat, toggle_sorted};
+use super::{PopularSites, Prefilter, PrefilterDelta, PrefilterError, PrefilterFormat, cancel_pairs, toggle_sorted};
 use crate::encoding::xor_arrays;
 use crate::geometry::{LEAF_ROWS, Row};
 use crate::merkle::Roots;
 use crate::parallel;
-use crate::record::{RECORD_SIZE, get_cell_hash};
+use crate::record::{CompactRecord, RECORD_SIZE, get_cell_record};
 use crate::table::{Table, get_subtable_rows};
 use crate::update::{Applied, TableDiff};
 
@@ -44,11 +45,34 @@ struct RecordCount {
     count: usize,
 }
 
-/// The sorted members, duplicates included, of the records in the part of a table that a delta may have changed.
+/// What represents the records of some cells in a filter.
+#[derive(Default)]
+struct CellContents {
+    /// Duplicates included.
+    members: Vec<u64>,
+    exceptions: Vec<[u8; 32]>,
+}
+
+impl CellContents {
+    fn add_record(&mut self, format: PrefilterFormat, record: CompactRecord<'_>, subtable: usize) {
+        match format.get_member(record.hash(), record.kind(), subtable) {
+            Some(member) => self.members.push(member),
+            None => self.exceptions.push(*record.hash()),
+        }
+    }
+
+    fn into_sorted(mut self) -> Self {
+        parallel::sort_by(&mut self.members, u64::cmp);
+        self.exceptions.sort_unstable();
+        self
+    }
+}
+
+/// The sorted contents of the part of a table that a delta may have changed.
 #[derive(Default)]
 struct ChangedCells {
-    old_members: Vec<u64>,
-    new_members: Vec<u64>,
+    old: CellContents,
+    new: CellContents,
 }
 
 /// The changes of the multiset of members. Each list is sorted by member.
@@ -56,7 +80,7 @@ struct ChangedCells {
 struct MemberChanges {
     added: Vec<u64>,
     removed: Vec<u64>,
-    /// The pairs that are replaced by the pair of the other sub-table.
+    /// The members that are replaced by the member of the other sub-table.
     moved: Vec<u64>,
     /// The new count of each member that is or becomes shared.
     record_counts: Vec<RecordCount>,
@@ -80,12 +104,14 @@ impl PrefilterState {
         table: &Table,
         popular_sites: &PopularSites,
     ) -> Result<Self, PrefilterError> {
-        let mut members = list_members(format.validate()?, table);
+        let CellContents { mut members, exceptions } = list_contents(format.validate()?, table);
+        check_exception_count(exceptions.len())?;
         let shared_groups = members.chunk_by(u64::eq).filter(|group| group.len() > 1);
         let shared_members = shared_groups.map(|group| (group[0], group.len())).collect();
         members.dedup();
-        let mut filter = Prefilter::from_parts(format, MemberSet::new(format.member_bits(), &members), Vec::new());
-        filter.toggle_exemptions(&list_exemptions(&filter, table, popular_sites));
+        let mut filter =
+            Prefilter::from_parts(format, MemberSet::new(format.member_bits(), &members), HashLists::default());
+        filter.toggle_hashes(&HashLists { exemptions: list_exemptions(&filter, table, popular_sites), exceptions });
         Ok(Self { filter, shared_members, popular_sites: popular_sites.clone(), roots: table.roots() })
     }
 
@@ -96,9 +122,9 @@ impl PrefilterState {
 
     /// Returns whether the filter's contents still match its digest. Only a memory fault changes them.
     pub fn verify_filter(&self) -> bool {
-        let Prefilter { format, members, exemptions, digest, .. } = &self.filter;
+        let Prefilter { format, members, hashes, digest, .. } = &self.filter;
         members.blocks().iter().zip(members.block_digests()).all(|(block, digest)| block.compute_digest() == *digest)
-            && super::compute_digest(*format, members.block_digests(), exemptions) == *digest
+            && super::compute_digest(*format, members.block_digests(), hashes) == *digest
     }
 
     /// Returns the current popular-site list.
@@ -131,31 +157,34 @@ impl PrefilterState {
                 popular_hashes.extend(popular_sites.find_by_prefix(format, hash));
             });
         } else if let Some(previous_table) = applied.previous_table() {
-            cells.old_members = list_members(format, previous_table);
-            cells.new_members = list_members(format, table);
+            cells = ChangedCells { old: list_contents(format, previous_table), new: list_contents(format, table) };
         }
+        check_exception_count(
+            self.filter.hashes.exceptions.len() + cells.new.exceptions.len() - cells.old.exceptions.len(),
+        )?;
+        let exceptions = cancel_pairs(cells.old.exceptions.iter().chain(&cells.new.exceptions).copied());
         let changes = self.compute_member_changes(cells);
         let mut delta = PrefilterDelta {
             format,
             added_members: Sequence::new(&changes.added),
             removed_ranks: Sequence::new(&self.filter.members.get_ranks(&changes.removed)),
             moved_ranks: Sequence::new(&self.filter.members.get_ranks(&changes.moved)),
-            toggled_exemptions: Vec::new(),
+            toggled_hashes: HashLists { exemptions: Vec::new(), exceptions },
         };
         let toggled_members = self.filter.update_members(&delta);
 
         let filter = &self.filter;
         if new_popular_sites.is_some() || applied.diff().is_none() {
             let exemptions = list_exemptions(filter, table, &popular_sites);
-            toggle_sorted(&filter.exemptions, &exemptions, &mut delta.toggled_exemptions);
+            toggle_sorted(&filter.hashes.exemptions, &exemptions, &mut delta.toggled_hashes.exemptions);
         } else {
             popular_hashes.sort_unstable();
             popular_hashes.dedup();
             popular_hashes
-                .retain(|hash| is_exempt(filter, table, hash) != filter.exemptions.binary_search(hash).is_ok());
-            delta.toggled_exemptions = popular_hashes;
+                .retain(|hash| is_exempt(filter, table, hash) != filter.hashes.exemptions.binary_search(hash).is_ok());
+            delta.toggled_hashes.exemptions = popular_hashes;
         }
-        self.filter.toggle_exemptions(&delta.toggled_exemptions);
+        self.filter.toggle_hashes(&delta.toggled_hashes);
 
         Ok(PrefilterApplied {
             delta,
@@ -183,8 +212,8 @@ impl PrefilterState {
 
     fn compute_member_changes(&self, cells: ChangedCells) -> MemberChanges {
         let mut changes = MemberChanges::default();
-        let mut old_members = cells.old_members.into_iter().peekable();
-        let mut new_members = cells.new_members.into_iter().peekable();
+        let mut old_members = cells.old.members.into_iter().peekable();
+        let mut new_members = cells.new.members.into_iter().peekable();
         while let Some(&member) = old_members.peek().into_iter().chain(new_members.peek()).min() {
             let [removed_count, added_count] = [&mut old_members, &mut new_members]
                 .map(|members| std::iter::from_fn(|| members.next_if_eq(&member)).count());
@@ -194,7 +223,7 @@ impl PrefilterState {
             let is_present = removed_count > 0 || self.filter.members.contains(member);
             let old_count = if is_present { self.shared_members.get(&member).copied().unwrap_or(1) } else { 0 };
             let count = old_count + added_count - removed_count;
-            // A pair and the pair of the other sub-table are consecutive, so a move cancels the last entry of a list.
+            // A member and that of the other sub-table are consecutive, so a move cancels the last entry of a list.
             let is_other_pair = |other: &mut u64| self.filter.format.is_located && *other == member ^ 1;
             match (old_count, count) {
                 (0, _) if changes.removed.pop_if(is_other_pair).is_some() => changes.moved.push(member ^ 1),
@@ -226,44 +255,47 @@ impl fmt::Debug for PrefilterState {
     }
 }
 
-/// Returns the sorted members of all records of `table`, duplicates included.
-fn list_members(format: PrefilterFormat, table: &Table) -> Vec<u64> {
-    let leaf_count = if table.record_count() == 0 { 0 } else { table.geometry().total_row_count() / LEAF_ROWS };
-    let leaves = parallel::map_indices(leaf_count, parallel::is_large(table.record_count() as usize), |leaf| {
-        let subtable = leaf / table.geometry().leaf_count() as usize;
-        let cells = table.iter_occupied_cells_in(leaf * LEAF_ROWS..(leaf + 1) * LEAF_ROWS);
-        cells.map(|cell| format.get_member(table.get_cell_record(cell).hash(), subtable)).collect::<Vec<_>>()
-    });
-    let mut members = leaves.concat();
-    parallel::sort_by(&mut members, u64::cmp);
-    members
+fn check_exception_count(count: usize) -> Result<(), PrefilterError> {
+    if count > MAX_EXCEPTION_COUNT { Err(PrefilterError::TooManyExceptions(count)) } else { Ok(()) }
 }
 
-/// Lists the cells whose hash `diff` changes, and passes each old and new hash to `visit_hash`.
+/// Returns the sorted contents of all cells of `table`.
+fn list_contents(format: PrefilterFormat, table: &Table) -> CellContents {
+    let leaf_count = if table.record_count() == 0 { 0 } else { table.geometry().total_row_count() / LEAF_ROWS };
+    let leaves = parallel::map_indices(leaf_count, parallel::is_large(table.record_count() as usize), |leaf| {
+        let (subtable, mut contents) = (leaf / table.geometry().leaf_count() as usize, CellContents::default());
+        let cells = table.iter_occupied_cells_in(leaf * LEAF_ROWS..(leaf + 1) * LEAF_ROWS);
+        cells.for_each(|cell| contents.add_record(format, table.get_cell_record(cell), subtable));
+        (contents.members, contents.exceptions)
+    });
+    let (members, exceptions): (Vec<_>, Vec<_>) = leaves.into_iter().unzip();
+    CellContents { members: members.concat(), exceptions: exceptions.concat() }.into_sorted()
+}
+
+/// Lists the cells whose hash or kind `diff` changes, and passes each old and new hash to `visit_hash`.
 fn list_changed_cells(
     format: PrefilterFormat,
     diff: &TableDiff,
     table: &Table,
     mut visit_hash: impl FnMut(&[u8; 32]),
 ) -> ChangedCells {
-    let mut cells = ChangedCells::default();
+    let ChangedCells { mut old, mut new } = ChangedCells::default();
     for row_diff in &diff.rows {
         let new_row: &Row = &get_subtable_rows(&table.rows, row_diff.subtable)[row_diff.index as usize];
         let differences = row_diff.difference.as_chunks::<RECORD_SIZE>().0;
         for (new_cell, difference) in new_row.as_chunks().0.iter().zip(differences) {
             let old_cell = xor_arrays(new_cell, difference);
-            let (old_hash, new_hash) = (get_cell_hash(&old_cell), get_cell_hash(new_cell));
-            for (hash, members) in [(old_hash, &mut cells.old_members), (new_hash, &mut cells.new_members)] {
-                if let Some(hash) = hash.filter(|_| old_hash != new_hash) {
-                    members.push(format.get_member(hash, row_diff.subtable));
-                    visit_hash(hash);
+            let records = [&old_cell, new_cell].map(get_cell_record);
+            let [old_key, new_key] = records.map(|record| record.map(|record| (record.hash(), record.kind())));
+            for (record, contents) in records.into_iter().zip([&mut old, &mut new]) {
+                if let Some(record) = record.filter(|_| old_key != new_key) {
+                    contents.add_record(format, record, row_diff.subtable);
+                    visit_hash(record.hash());
                 }
             }
         }
     }
-    parallel::sort_by(&mut cells.old_members, u64::cmp);
-    parallel::sort_by(&mut cells.new_members, u64::cmp);
-    cells
+    ChangedCells { old: old.into_sorted(), new: new.into_sorted() }
 }
 
 fn list_exemptions(filter: &Prefilter, table: &Table, popular_sites: &PopularSites) -> Vec<[u8; 32]> {

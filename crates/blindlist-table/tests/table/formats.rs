@@ -14,11 +14,11 @@ const LEAF_SIZES_OFFSET: usize = 45;
 type Reencode = fn(&[u8]) -> Result<Vec<u8>, DecodeError>;
 
 /// Returns the name, a sample and a decode-then-encode function of each format.
-fn create_samples() -> [(&'static str, Vec<u8>, Reencode); 7] {
+fn create_samples() -> [(&'static str, Vec<u8>, Reencode); 11] {
     let mut table = build_table(MAX_RECORDS, 12);
     let popular_sites = PopularSites::new((10..40).map(create_hash)).unwrap();
-    let mut state = PrefilterState::from_table(create_format(7, false), &table, &popular_sites).unwrap();
-    let mut located_state = PrefilterState::from_table(create_format(7, true), &table, &popular_sites).unwrap();
+    let mut state = PrefilterState::from_table(create_untyped_format(7, false), &table, &popular_sites).unwrap();
+    let mut located_state = PrefilterState::from_table(create_untyped_format(7, true), &table, &popular_sites).unwrap();
     let mut reseeded_table = build_table(2 * MAX_RECORDS, 12);
     let mut changes = create_upserts(12..16);
     changes.extend([
@@ -35,7 +35,21 @@ fn create_samples() -> [(&'static str, Vec<u8>, Reencode); 7] {
     let applied = reseeded_table.apply_delta(&delta, &[8; 32]).unwrap();
     let located_delta = located_state.apply_delta(&applied, &reseeded_table, None).unwrap().delta().clone();
     assert!(located_delta.added_count() * located_delta.removed_count() * located_delta.moved_count() > 0);
+    let [typed, located_typed] = [false, true].map(|is_located| {
+        let mut table = build_table(2 * MAX_RECORDS, 90);
+        apply_changes(&mut table, (4..7).map(create_exception).collect());
+        let mut state = PrefilterState::from_table(create_format(7, is_located), &table, &popular_sites).unwrap();
+        let changes = delta.iter_changes().chain([create_exception(7), Change::Delete(create_hash(4))]);
+        let (delta, _) = table.compute_delta(changes.collect(), false).unwrap();
+        let applied = table.apply_delta(&delta, &[8; 32]).unwrap();
+        let filter_delta = state.apply_delta(&applied, &table, None).unwrap().delta().encode();
+        (state.filter().encode(), filter_delta)
+    });
     [
+        ("prefilter-v2.bin", typed.0, |bytes| Ok(Prefilter::decode(bytes)?.encode())),
+        ("prefilter-delta-v2.bin", typed.1, |bytes| Ok(PrefilterDelta::decode(bytes)?.encode())),
+        ("located-prefilter-v2.bin", located_typed.0, |bytes| Ok(Prefilter::decode(bytes)?.encode())),
+        ("located-prefilter-delta-v2.bin", located_typed.1, |bytes| Ok(PrefilterDelta::decode(bytes)?.encode())),
         ("delta-v1.bin", delta.encode(), |bytes| {
             let delta = Delta::decode(bytes)?;
             assert_eq!(delta.iter_changes().count(), delta.len());
@@ -83,13 +97,20 @@ fn roots_and_digests_match_fixture() {
     lines.push(format!("full {}", hex::encode(build_table(15_630, 15_630).roots().as_flattened())));
     let popular_sites = PopularSites::new((0..300).map(create_hash)).unwrap();
     let compute_digest = |prefix_bits, is_located| {
-        let state = PrefilterState::from_table(create_format(prefix_bits, is_located), &table, &popular_sites).unwrap();
+        let state =
+            PrefilterState::from_table(create_untyped_format(prefix_bits, is_located), &table, &popular_sites).unwrap();
         format!("prefilter-{prefix_bits} {}", hex::encode(state.filter().digest()))
     };
     lines.extend([16, 40].map(|prefix_bits| compute_digest(prefix_bits, false)));
     assert_matches_fixture("digests-v1.txt", (lines.join("\n") + "\n").as_bytes());
     let lines = [16, 45].map(|prefix_bits| compute_digest(prefix_bits, true));
     assert_matches_fixture("located-digests-v1.txt", (lines.join("\n") + "\n").as_bytes());
+    apply_changes(&mut table, (300..320).map(create_exception).collect());
+    let lines = [(16, false), (40, false), (16, true), (45, true)].map(|(prefix_bits, is_located)| {
+        let state = PrefilterState::from_table(create_format(prefix_bits, is_located), &table, &popular_sites).unwrap();
+        format!("prefilter-{prefix_bits} is_located={is_located} {}\n", hex::encode(state.filter().digest()))
+    });
+    assert_matches_fixture("prefilter-digests-v2.txt", lines.concat().as_bytes());
 }
 
 #[test]
@@ -99,8 +120,9 @@ fn truncated_extended_and_newer_encodings_are_rejected() {
             assert!(reencode(&bytes[..size]).is_err(), "{name} size={size}");
         }
         assert_eq!(reencode(&[&bytes[..], &[0]].concat()), Err(DecodeError::TrailingBytes { count: 1 }));
-        let newer = [&bytes[..4], &[2], &bytes[5..]].concat();
-        assert_eq!(reencode(&newer), Err(DecodeError::UnsupportedVersion { expected: 1, actual: 2 }));
+        let newer = [&bytes[..4], &[3], &bytes[5..]].concat();
+        let expected = if name.contains("prefilter") { 2 } else { 1 };
+        assert_eq!(reencode(&newer), Err(DecodeError::UnsupportedVersion { expected, actual: 3 }));
     }
 }
 
@@ -120,7 +142,8 @@ fn altered_encodings_are_rejected_or_canonical() {
 #[test]
 fn altered_prefilter_is_rejected_or_has_another_digest() {
     for is_located in [false, true] {
-        let table = build_table(1_100, 1_100);
+        let mut table = build_table(1_100, 1_100);
+        apply_changes(&mut table, vec![create_exception(0)]);
         let state = PrefilterState::from_table(create_format(24, is_located), &table, &Default::default()).unwrap();
         let (digest, mut bytes) = (state.filter().digest(), state.filter().encode());
         for bit in 0..8 * bytes.len() {
@@ -132,13 +155,17 @@ fn altered_prefilter_is_rejected_or_has_another_digest() {
 }
 
 /// Follows the specification in `src/encoding.rs`, and reads only the header, one directory entry and one block.
-fn locate_in_snapshot(snapshot: &[u8], hash: &[u8; 32]) -> Location {
+fn locate_in_snapshot(snapshot: &[u8], hash: &[u8; 32]) -> FilterMatch {
     let read_u32 = |offset: usize| u32::from_le_bytes(*snapshot[offset..].first_chunk().unwrap()) as usize;
-    let directory_offset = 16 + 32 * read_u32(8);
+    let exceptions_offset = 20 + 32 * read_u32(12);
+    let directory_offset = exceptions_offset + 32 * read_u32(exceptions_offset - 4) + 4;
+    if snapshot[exceptions_offset..directory_offset - 4].as_chunks().0.contains(hash) {
+        return FilterMatch::Exception;
+    }
     let block_bits = read_u32(directory_offset - 4).div_ceil(1024).next_power_of_two().ilog2();
-    let suffix_bits = u32::from(snapshot[5]) + 1 - block_bits;
+    let suffix_bits = u32::from(snapshot[5]) + 3 - block_bits;
     let prefix = u64::from_be_bytes(*hash.first_chunk().unwrap()) >> (64 - snapshot[5]);
-    let entry_offset = directory_offset + 8 * (prefix >> (suffix_bits - 1)) as usize;
+    let entry_offset = directory_offset + 8 * (prefix >> (suffix_bits - 3)) as usize;
     let block_offset = directory_offset + (8 << block_bits) + 8 * read_u32(entry_offset + 4);
     assert_eq!(block_offset % 8, 0);
     let read_bit = |index: usize| u64::from(snapshot[block_offset + index / 8] >> (index % 8) & 1);
@@ -149,22 +176,23 @@ fn locate_in_snapshot(snapshot: &[u8], hash: &[u8; 32]) -> Location {
         let low: u64 = (0..low_bits).map(|bit| read_bit(low_start + index * low_bits + bit) << bit).sum();
         ((bit - index) as u64) << low_bits | low
     });
-    match suffixes.filter(|suffix| suffix >> 1 == prefix % (1 << (suffix_bits - 1))).collect::<Vec<_>>()[..] {
-        [] => Location::Absent,
-        [suffix] => Location::Subtable(suffix as u8 & 1),
-        _ => Location::Unknown,
-    }
+    let members: Vec<_> = suffixes.filter(|suffix| suffix >> 3 == prefix % (1 << (suffix_bits - 3))).collect();
+    members.first().map_or(FilterMatch::Absent, |first| FilterMatch::Prefix {
+        subtable: members.iter().all(|member| member % 2 == first % 2).then_some(*first as u8 % 2),
+        threat_type: Some(ThreatType::ALL[*first as usize / 2 % 4]),
+    })
 }
 
 #[test]
 fn located_snapshot_supports_lookups_in_place() {
-    let (table, popular_sites) =
+    let (mut table, popular_sites) =
         (build_table(7_000, 7_000), PopularSites::new((9_000..9_100).map(create_hash)).unwrap());
+    apply_changes(&mut table, (6_500..6_510).map(create_exception).collect());
     for prefix_bits in [14, 45] {
         let state = PrefilterState::from_table(create_format(prefix_bits, true), &table, &popular_sites).unwrap();
         let snapshot = state.filter().encode();
         for hash in (6_500..7_500).map(create_hash) {
-            assert_eq!(locate_in_snapshot(&snapshot, &hash), state.filter().locate(&hash));
+            assert_eq!(locate_in_snapshot(&snapshot, &hash), state.filter().find_match(&hash));
         }
     }
 }

@@ -17,13 +17,17 @@ fn get_prefix(prefix_bits: u32, hash: &[u8; 32]) -> u64 {
     u64::from_be_bytes(*hash.first_chunk().unwrap()) >> (64 - prefix_bits)
 }
 
-/// Returns the sub-tables that hold a record with each prefix, read from the rows.
-fn compute_model(prefix_bits: u32, table: &Table) -> BTreeMap<u64, BTreeSet<u8>> {
+/// The threat code and the sub-table of a member, if its format has them.
+type Tag = (Option<u8>, Option<u8>);
+
+/// Returns the tags of the threat records with each prefix, read from the rows.
+fn compute_model(format: PrefilterFormat, table: &Table) -> BTreeMap<u64, BTreeSet<Tag>> {
     let mut model = BTreeMap::<_, BTreeSet<_>>::new();
-    for subtable in 0..2 {
+    for subtable in 0..2u8 {
         let (cells, _) = table.get_rows(subtable.into()).as_chunks::<RECORD_SIZE>();
-        for cell in cells.iter().filter(|cell| **cell != [0; RECORD_SIZE]) {
-            model.entry(get_prefix(prefix_bits, cell.first_chunk().unwrap())).or_default().insert(subtable);
+        for cell in cells.iter().filter(|cell| cell[32] != 0 && !(format.is_typed && cell[32] == 5)) {
+            let members = model.entry(get_prefix(format.prefix_bits.into(), cell.first_chunk().unwrap())).or_default();
+            members.insert((format.is_typed.then_some(cell[32]), format.is_located.then_some(subtable)));
         }
     }
     model
@@ -83,7 +87,7 @@ impl Fixture {
     fn check_catch_up(&mut self) {
         self.history.drain(..self.history.len().saturating_sub(3));
         let (base, expected) = (&self.history[0].0, self.client.digest());
-        let merged = PrefilterDelta::decode(&base.compute_delta(&self.client).encode()).unwrap();
+        let merged = PrefilterDelta::decode(&base.compute_delta(&self.client).unwrap().encode()).unwrap();
         base.clone().apply_delta(&merged, &expected).unwrap();
         let layered = LayeredPrefilter::open(Arc::new(base.encode()), &[]).unwrap();
         for deltas in [self.history.iter().map(|(_, delta)| delta).collect(), vec![&merged]] {
@@ -128,30 +132,37 @@ impl Fixture {
         let rebuilt = PrefilterState::from_table(format, &self.table, popular_sites).unwrap();
         assert_eq!(self.client.digest(), rebuilt.filter().digest());
         assert!(self.client.encode() == rebuilt.filter().encode(), "the encoding depends on the history");
-        let model = compute_model(prefix_bits, &self.table);
-        let expected_count = if format.is_located { model.values().map(BTreeSet::len).sum() } else { model.len() };
-        assert_eq!(self.client.prefix_count(), expected_count);
+        let model = compute_model(format, &self.table);
+        assert_eq!(self.client.prefix_count(), model.values().map(BTreeSet::len).sum::<usize>());
         for hash in (0..ID_COUNT).map(create_hash).chain(self.table.iter_records().map(|record| record.hash())) {
-            let is_exempt =
-                popular_sites.as_slice().binary_search(&hash).is_ok() && self.table.get_record(&hash).is_none();
+            let kind = self.table.get_record(&hash).map(|record| record.kind());
+            let is_exempt = popular_sites.as_slice().binary_search(&hash).is_ok() && kind.is_none();
             let expected = match model.get(&get_prefix(prefix_bits, &hash)).filter(|_| !is_exempt) {
-                None => Location::Absent,
-                Some(subtables) if format.is_located && subtables.len() == 1 => {
-                    Location::Subtable(*subtables.first().unwrap())
+                _ if format.is_typed && kind == Some(RecordKind::Exception) => FilterMatch::Exception,
+                None => FilterMatch::Absent,
+                Some(members) => {
+                    let (code, subtable) = *members.first().unwrap();
+                    FilterMatch::Prefix {
+                        subtable: subtable.filter(|_| members.iter().all(|member| member.1 == subtable)),
+                        threat_type: code.map(|code| ThreatType::ALL[usize::from(code) - 1]),
+                    }
                 }
-                Some(_) => Location::Unknown,
             };
-            assert_eq!(self.client.locate(&hash), expected);
-            assert_eq!(self.layered.locate(&hash), Some(expected));
-            assert_eq!(self.client.contains(&hash), expected != Location::Absent);
+            assert_eq!(self.client.find_match(&hash), expected);
+            assert_eq!(self.layered.find_match(&hash), Some(expected));
+            assert_eq!(self.client.contains(&hash), matches!(expected, FilterMatch::Prefix { .. }));
         }
     }
 }
 
 /// At 9 to 14 bits, many records share a prefix.
 fn generate_format() -> impl Strategy<Value = PrefilterFormat> {
-    (prop_oneof![1..=64u8, 9..=14u8, Just(64)], any::<bool>())
-        .prop_map(|(bits, is_located)| create_format(bits.min(64 - u8::from(is_located)), is_located))
+    (prop_oneof![1..=64u8, 9..=14u8, Just(64)], any::<bool>(), prop::bool::weighted(0.7)).prop_map(
+        |(bits, is_located, is_typed)| {
+            let prefix_bits = bits.min(64 - u8::from(is_located) - 2 * u8::from(is_typed));
+            PrefilterFormat { prefix_bits, is_located, is_typed }
+        },
+    )
 }
 
 proptest! {
@@ -177,6 +188,7 @@ proptest! {
             // Every fifth change has the opposite kind, so one delta both adds and removes.
             let create_change = |id| match is_deletion ^ (id % 5 == first_id % 5) {
                 true => Change::Delete(create_hash(id)),
+                false if (id + count) % 7 == 0 => create_exception(id),
                 false => Change::Upsert(create_record(id, count)),
             };
             let changes = (first_id..first_id + count).map(|id| create_change(id % ID_COUNT)).collect();
@@ -200,7 +212,7 @@ proptest! {
         fixture.publish_changes(upserts.collect(), None);
         let built = Prefilter::build(prefix_bits, hashes.iter().copied()).unwrap();
         fixture.assert_matches_table();
-        assert_eq!(Prefilter::decode(&built.encode()).unwrap().digest() != fixture.client.digest(), format.is_located);
+        assert_eq!(Prefilter::decode(&built.encode()).unwrap().digest() != fixture.client.digest(), format.is_located || format.is_typed);
         let prefixes: BTreeSet<_> = hashes.iter().map(|hash| get_prefix(prefix_bits, hash)).collect();
         for hash in values.iter().flat_map(|value| [*value, value.wrapping_add(1)]).map(create_raw_hash) {
             assert_eq!(built.contains(&hash), prefixes.contains(&get_prefix(prefix_bits, &hash)));
@@ -220,6 +232,54 @@ fn shared_prefix_stays_until_its_last_record_is_removed() {
     assert!(fixture.client.contains(&colliding.hash()));
     assert_eq!(fixture.publish_changes(vec![Change::Delete(colliding.hash())], None).removed_count(), 1);
     assert!(!fixture.client.contains(&colliding.hash()));
+}
+
+#[test]
+fn change_of_kind_travels_in_a_delta() {
+    let mut fixture = Fixture::new(create_format(45, false), build_table(100, 10), &PopularSites::default());
+    let mut publish_kind = |kind: RecordKind| {
+        let delta = fixture.publish_changes(vec![Change::Upsert(Record::new(create_hash(0), kind, "").unwrap())], None);
+        (delta.added_count(), delta.removed_count(), fixture.layered.find_match(&create_hash(0)).unwrap())
+    };
+    let create_match = |threat_type| FilterMatch::Prefix { subtable: None, threat_type: Some(threat_type) };
+    assert_eq!(publish_kind(ThreatType::Unwanted.into()), (1, 1, create_match(ThreatType::Unwanted)));
+    assert_eq!(publish_kind(RecordKind::Exception), (0, 1, FilterMatch::Exception));
+    assert_eq!(publish_kind(ThreatType::Phishing.into()), (1, 0, create_match(ThreatType::Phishing)));
+}
+
+#[test]
+fn shared_prefix_has_the_type_with_the_lowest_code() {
+    let mut fixture = Fixture::new(create_format(40, false), build_table(100, 10), &PopularSites::default());
+    let colliding = create_colliding_record(1);
+    fixture.publish_changes(vec![Change::Upsert(colliding.clone())], None);
+    let create_match = |threat_type| FilterMatch::Prefix { subtable: None, threat_type: Some(threat_type) };
+    assert_eq!(fixture.client.find_match(&colliding.hash()), create_match(ThreatType::Phishing));
+    fixture.publish_changes(vec![create_exception(1)], None);
+    assert_eq!(fixture.client.find_match(&colliding.hash()), create_match(ThreatType::Other));
+    assert_eq!(fixture.client.find_match(&create_hash(1)), FilterMatch::Exception);
+}
+
+#[test]
+fn exceptions_beyond_the_limit_are_refused_and_change_nothing() {
+    let (format, max_count) = (create_format(45, true), MAX_EXCEPTION_COUNT as u64);
+    let mut fixture = Fixture::new(format, build_table(max_count + 10, 0), &PopularSites::default());
+    fixture.publish_changes((0..max_count).map(create_exception).collect(), None);
+    fixture.publish_changes(vec![Change::Delete(create_hash(0)), create_exception(max_count)], None);
+    let Fixture { mut table, mut state, client, .. } = fixture;
+    let applied = apply_changes(&mut table, vec![create_exception(0)]);
+    let expected = PrefilterError::TooManyExceptions(MAX_EXCEPTION_COUNT + 1);
+    assert_eq!(state.apply_delta(&applied, &table, None).unwrap_err(), expected);
+    assert_eq!(state.filter().digest(), client.digest());
+    assert_eq!(PrefilterState::from_table(format, &table, &PopularSites::default()).unwrap_err(), expected);
+}
+
+#[test]
+fn no_delta_leads_to_another_format() {
+    let mut fixtures = [create_untyped_format(45, true), create_format(45, true)]
+        .map(|format| Fixture::new(format, build_table(100, 10), &PopularSites::default()));
+    assert_eq!(fixtures[0].client.compute_delta(&fixtures[1].client), None);
+    let (delta, digest) = (fixtures[1].publish_changes(create_upserts(10..11), None), fixtures[1].client.digest());
+    assert_eq!(fixtures[0].layered.apply_deltas(&[&delta], &digest).unwrap_err(), PrefilterError::DeltaMismatch);
 }
 
 #[test]
@@ -256,7 +316,7 @@ fn state_rejects_table_that_lacks_the_delta() {
 
 #[test]
 fn delta_of_another_filter_changes_nothing() {
-    let mut fixture = Fixture::new(create_format(40, false), build_table(1000, 1000), &PopularSites::default());
+    let mut fixture = Fixture::new(create_untyped_format(40, false), build_table(1000, 1000), &PopularSites::default());
     let delta = fixture.publish_changes((0..500).map(|id| Change::Delete(create_hash(id))).collect(), None);
     for (prefix_bits, ids, expected) in [
         (40, 0..10, PrefilterError::DeltaMismatch),
@@ -273,15 +333,15 @@ fn delta_of_another_filter_changes_nothing() {
 #[test]
 fn peak_delta_fits_the_client_lane() {
     let mut fixture = Fixture::new(create_format(40, false), build_table(20_000, 10_000), &PopularSites::default());
-    // The entropy of 10,000 uniform 40-bit prefixes is 35,193 bytes; the lane carries 40,000 per five minutes.
+    // The entropy of 10,000 uniform 40-bit prefixes with their types is 37,693 bytes; the lane carries 40,000 per five minutes.
     let size = fixture.publish_changes(create_upserts(10_000..20_000), None).encode().len();
-    assert!(size <= 35_400, "delta has {size} bytes");
+    assert!(size <= 37_900, "delta has {size} bytes");
 }
 
 #[test]
 fn build_rejects_invalid_prefix_bits() {
-    let result = PrefilterState::from_table(create_format(64, true), &build_table(100, 0), &PopularSites::default());
-    assert_eq!(result.unwrap_err(), PrefilterError::InvalidPrefixBits(64));
+    let result = PrefilterState::from_table(create_format(62, true), &build_table(100, 0), &PopularSites::default());
+    assert_eq!(result.unwrap_err(), PrefilterError::InvalidPrefixBits(62));
     for prefix_bits in [0, 65, 256 + 40] {
         assert_eq!(Prefilter::build(prefix_bits, []).unwrap_err(), PrefilterError::InvalidPrefixBits(prefix_bits));
     }
@@ -294,7 +354,7 @@ fn located_row_proves_presence_or_absence() {
     assert!(fixture.publish_changes(create_upserts(7_600..ID_COUNT), None).moved_count() > 0);
     let (table, mut counts) = (&fixture.table, BTreeMap::new());
     for hash in (0..2 * ID_COUNT).map(create_hash) {
-        let Location::Subtable(subtable) = fixture.client.locate(&hash) else { continue };
+        let FilterMatch::Prefix { subtable: Some(subtable), .. } = fixture.client.find_match(&hash) else { continue };
         let row = get_candidate_rows(table.geometry(), &SEED, &hash)[usize::from(subtable)];
         let answer = table.read_row_answer(subtable.into(), row);
         let record = verify_row(table.geometry(), &table.roots(), subtable, row, &answer).unwrap().find_record(&hash);
@@ -311,12 +371,12 @@ fn compute_entropy(count: usize, value_bits: f64) -> f64 {
 
 #[test]
 fn moves_are_encoded_as_ranks_and_a_reseed_as_a_bitmap() {
-    const HEADERS_SIZE: usize = 37;
+    const HEADERS_SIZE: usize = 41;
     let mut fixture = Fixture::new(create_format(45, true), build_table(125_000, 124_700), &PopularSites::default());
     let delta = fixture.publish_changes(create_upserts(124_700..125_000), None);
     assert_eq!((delta.added_count(), delta.removed_count()), (300, 0));
     assert!(delta.moved_count() > 300, "{delta:?}");
-    let entropy = compute_entropy(300, 46.0) + compute_entropy(delta.moved_count(), 124_700_f64.log2());
+    let entropy = compute_entropy(300, 48.0) + compute_entropy(delta.moved_count(), 124_700_f64.log2());
     assert!((delta.encode().len() - HEADERS_SIZE) as f64 <= 1.01 * entropy, "entropy={entropy}");
 
     let delta = fixture.publish_with_seed(Vec::new(), &[8; 32], None);
@@ -362,7 +422,10 @@ impl AsRef<[u8]> for ChangingSnapshot {
 #[test]
 fn flipped_bit_in_a_snapshot_never_changes_a_location() {
     let mut fixture = Fixture::new(create_format(45, true), build_table(100, 30), &PopularSites::default());
-    fixture.publish_changes(vec![Change::Delete(create_hash(3)), Change::Upsert(create_record(50, 0))], None);
+    fixture.publish_changes(
+        vec![Change::Delete(create_hash(3)), Change::Upsert(create_record(50, 0)), create_exception(4)],
+        None,
+    );
     let (intact, changes) = (fixture.history[0].0.encode(), &fixture.stored.1);
     assert_eq!(changes.len(), 1);
     for bit in 0..8 * intact.len() {
@@ -377,7 +440,7 @@ fn flipped_bit_in_a_snapshot_never_changes_a_location() {
         {
             for hash in (0..60).map(create_hash) {
                 assert!(
-                    filter.locate(&hash).is_none_or(|location| location == fixture.client.locate(&hash)),
+                    filter.find_match(&hash).is_none_or(|found| found == fixture.client.find_match(&hash)),
                     "bit={bit}"
                 );
             }

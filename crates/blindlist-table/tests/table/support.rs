@@ -15,7 +15,15 @@ pub fn create_config(cases: u32) -> Config {
 }
 
 pub fn create_format(prefix_bits: u8, is_located: bool) -> PrefilterFormat {
-    PrefilterFormat { prefix_bits, is_located }
+    PrefilterFormat { prefix_bits, is_located, is_typed: true }
+}
+
+pub fn create_untyped_format(prefix_bits: u8, is_located: bool) -> PrefilterFormat {
+    PrefilterFormat { prefix_bits, is_located, is_typed: false }
+}
+
+pub fn create_exception(id: u64) -> Change {
+    Change::Upsert(Record::new(create_hash(id), RecordKind::Exception, "").unwrap())
 }
 
 pub fn create_hash(id: u64) -> [u8; 32] {

@@ -69,16 +69,19 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
 
 /// Refuses a `line` that is not listed as one URL, unless its `column` is not listed either.
 fn merge_column_report(line: CheckReport, column: CheckReport) -> CheckReport {
-    let is_dangerous = line.suspected || column.suspected || column.status == CheckStatus::Listed;
-    let report = match column.status {
-        _ if line.status != CheckStatus::NotListed || column.code == Some(RefusalCode::InvalidUrl) => line,
-        CheckStatus::NotListed => line,
-        CheckStatus::Listed => {
-            CheckReport::from_refusal(line.url, RefusalCode::InvalidUrl, LISTED_COLUMN_REASON.to_owned(), false)
+    let suspicion = column.get_suspicion().merge(line.get_suspicion());
+    let refusal = match column.status {
+        _ if line.status != CheckStatus::NotListed || column.code == Some(RefusalCode::InvalidUrl) => {
+            line.code.zip(line.reason.clone())
         }
-        CheckStatus::Refused => CheckReport { url: line.url, ..column },
+        CheckStatus::NotListed => None,
+        CheckStatus::Listed => Some((RefusalCode::InvalidUrl, LISTED_COLUMN_REASON.to_owned())),
+        CheckStatus::Refused => column.code.zip(column.reason),
     };
-    CheckReport { suspected: is_dangerous && report.status == CheckStatus::Refused, ..report }
+    match refusal {
+        Some((code, reason)) => CheckReport::from_refusal(line.url, code, reason, suspicion),
+        None => line,
+    }
 }
 
 /// Returns one line for a terminal: the verdict, the URL, and the matches or the reason.
@@ -93,6 +96,11 @@ pub fn describe_report(report: &CheckReport) -> String {
         "" => format!("{} by {}", found.threat_type, found.expression),
         detail => format!("{} by {}: {detail}", found.threat_type, found.expression),
     }));
-    notes.extend(report.suspected.then(|| "suspected".to_owned()).into_iter().chain(report.reason.clone()));
+    notes.extend(report.suspected.then(|| match (report.verified_threat_type, report.threat_type) {
+        (Some(threat_type), _) => format!("suspected, verified as {threat_type}"),
+        (None, Some(threat_type)) => format!("suspected {threat_type}"),
+        (None, None) => "suspected".to_owned(),
+    }));
+    notes.extend(report.reason.clone());
     escape_text(&format!("{verdict:<10}  {}  ({})", report.url, notes.join("; ")))
 }

@@ -109,7 +109,7 @@ fn client_without_links_downloads_only_on_request() {
         ..ClientOptions::default()
     };
     let is_suspected = |client: &Client| match client.check_url(CallerId(0), "added.example") {
-        CheckResult::Refused { reason: Refusal::LinksDisabled { filter_age: Some(_) }, suspected } => suspected,
+        CheckResult::Refused { reason: Refusal::LinksDisabled { filter_age: Some(_) }, suspected, .. } => suspected,
         result => panic!("{result:?}"),
     };
     let first_options = ClientOptions { filter_sources: vec!["missing".into()], ..options.clone() };

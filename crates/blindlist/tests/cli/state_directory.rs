@@ -170,7 +170,8 @@ fn restart_without_a_network_suspects_listed_urls_and_proves_nothing() {
         let client = start_client(&fixture, directory, &[]);
         for (site, is_listed) in [(site, true), ("unlisted.example", false)] {
             let result = client.check_url(CallerId(0), site);
-            let CheckResult::Refused { reason: Refusal::NoFreshVersion { filter_age: Some(_) }, suspected } = result
+            let CheckResult::Refused { reason: Refusal::NoFreshVersion { filter_age: Some(_) }, suspected, .. } =
+                result
             else {
                 panic!("{site}: {result:?}");
             };

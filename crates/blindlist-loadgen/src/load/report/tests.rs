@@ -115,7 +115,18 @@ fn answer_beyond_the_freshness_bound_fails() {
 fn refusals_late_slots_and_unsent_slots_fail_beyond_their_limits() {
     type Damage = fn(&mut LoadRecord);
     let refuse: Damage = |record| {
-        add_result(record, 1, 0, Target::Unlisted, CheckResult::Refused { reason: Refusal::Timeout, suspected: true });
+        add_result(
+            record,
+            1,
+            0,
+            Target::Unlisted,
+            CheckResult::Refused {
+                reason: Refusal::Timeout,
+                suspected: true,
+                threat_type: None,
+                verified_threat_type: None,
+            },
+        );
     };
     let delay: Damage = |record| {
         let slots = &mut record.counts.samples.last_mut().unwrap().totals.slots;

@@ -114,10 +114,7 @@ impl MirrorLoad {
 
 /// Returns the number of possible members of the prefilter.
 fn get_member_range(generation: &Generation) -> f64 {
-    generation
-        .create_link_profile()
-        .get_prefilter_format()
-        .map_or(1.0, |format| f64::from(format.prefix_bits + u8::from(format.is_located)).exp2())
+    generation.create_link_profile().get_prefilter_format().map_or(1.0, |format| f64::from(format.member_bits()).exp2())
 }
 
 /// Returns the size of a Rice code of `count` random values below `range`.
