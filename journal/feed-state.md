@@ -38,7 +38,7 @@ The map has 4,096 immutable shards with cached digests, so a version rehashes on
 
 ## Numbers
 
-Dev profile, on 32 shared vCPUs at a load average above 50. [feeds.md](../docs/feeds.md#storage) has the times at 16 million entries.
+Dev profile, on 32 shared vCPUs at a load average above 50. [feeds.md](../docs/publisher.md#storage) has the times at 16 million entries.
 
 Six stores and a publisher, profile `fleet`, `max_records` 4 million, feeds of 3,990,000 and 1,000 domains, one run:
 

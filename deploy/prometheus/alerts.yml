@@ -234,7 +234,7 @@ groups:
         for: 6m
         labels: {severity: warning, kind: cause}
         annotations:
-          summary: The feed {{ $labels.feed }} is missing, refused, shrunk, grown, truncated or outdated. Run `blindlist feeds status`.
+          summary: The feed {{ $labels.feed }} differs from its file. Run `blindlist feeds status`.
       - alert: BlindlistEntriesHeld
         expr: blindlist_held_entries > 0
         labels: {severity: warning, kind: cause}

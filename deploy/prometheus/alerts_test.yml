@@ -209,7 +209,7 @@ tests:
         exp_alerts:
           - exp_labels: {feed: failing.txt, severity: warning, kind: cause}
             exp_annotations:
-              summary: The feed failing.txt is missing, refused, shrunk, grown, truncated or outdated. Run `blindlist feeds status`.
+              summary: The feed failing.txt differs from its file. Run `blindlist feeds status`.
   - interval: 1m
     input_series:
       - {series: 'blindlist_held_entries{instance="healthy"}', values: 0x30}

@@ -4,21 +4,20 @@
 //! [`Response`] line.
 
 use std::io::{self, BufRead, BufReader, BufWriter, Read, Write};
+use std::os::unix::net::UnixStream;
 use std::path::Path;
 use std::time::Duration;
 
-use blindlist_sources::{
-    BlockedEntries, EntryCounts, FeedsReport, FileEnding, ParentIndex, RollbackState, SourceError,
-};
+use blindlist_sources::{EntryCounts, FeedsReport, FileEnding, Omissions, RollbackReport};
 pub use blindlist_sources::{PublishReport, SizeOverrides};
-use blindlist_table::{Change, Record, ThreatType};
+use blindlist_table::{Change, Record, RecordKind};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::ApiError;
-use crate::local_socket::{connect_socket, read_message, write_message};
+use crate::local_socket::{MAX_LINE_SIZE, connect_socket, read_message, write_message};
 
-/// The code of a deletion. An upsert has its threat type's code, which is never 0.
+/// The code of a deletion. An upsert has its record's code, which is never 0.
 const DELETE_CODE: u8 = 0;
 
 /// How to publish a set of changes.
@@ -52,7 +51,7 @@ impl Default for PublishOptions {
 }
 
 /// The first line of a publication.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct RequestHeader {
     /// See [`PublishOptions::replace`].
@@ -63,12 +62,15 @@ pub struct RequestHeader {
     pub change_count: u64,
     /// With `replace`, the changes are an earlier version, whose entries return to their feeds.
     pub rollback: bool,
-    /// The size of the encoded [`RollbackState`] of that version, which follows the changes.
+    /// The size of the encoded metadata of that version, which follows the changes.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub state_size: Option<u64>,
-    /// The size of the encoded [`ParentIndex`] of the changes, which follows them and that state.
+    /// The only feed that the rollback restores.
     #[serde(skip_serializing_if = "Option::is_none")]
-    pub parent_index_size: Option<u64>,
+    pub rollback_feed: Option<String>,
+    /// Whether the size of its expression (4 bytes, little-endian) and that expression follow each change.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub expressions: bool,
     /// Leaves out additions that cover the whole of a popular site.
     pub hold_popular_sites: bool,
     /// What the guard is told. Without it the guard judges by the size alone.
@@ -121,6 +123,20 @@ pub enum Command {
     GetStatus,
     /// Completes with one [`UrlSources`](blindlist_sources::UrlSources) for each URL.
     FindSources { urls: Vec<String> },
+    /// Completes with a [`SearchResult`](blindlist_sources::SearchResult).
+    Search { host: String },
+}
+
+/// The parts of a publication, in the order in which they are sent.
+pub struct Publication<'a> {
+    /// The first line.
+    pub header: &'a RequestHeader,
+    /// As many as its `change_count`.
+    pub changes: &'a [Change],
+    /// One for each change if its `expressions` is set, and otherwise none.
+    pub expressions: &'a [Box<str>],
+    /// As many bytes as its `state_size`.
+    pub state: &'a [u8],
 }
 
 /// The capacity and the use of the publisher's table.
@@ -135,8 +151,8 @@ pub struct TableSize {
 /// A whole request.
 #[derive(Clone, Debug)]
 pub enum Request {
-    /// Changes to the list.
-    Publish(RequestHeader, Vec<Change>, Option<RollbackState>, ParentIndex),
+    /// Changes to the list, their expressions, and the encoded metadata of a rollback.
+    Publish(RequestHeader, Vec<Change>, Vec<Box<str>>, Option<Vec<u8>>),
     /// Any other request.
     Command(Command),
 }
@@ -157,9 +173,20 @@ pub struct PublicationResult {
     /// Its effect.
     #[serde(flatten)]
     pub report: PublishReport,
-    /// The additions that it left out.
+    /// What it left out.
     #[serde(flatten)]
-    pub blocked: BlockedEntries,
+    pub omissions: Omissions,
+}
+
+/// The result of a rollback.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RollbackResult {
+    /// Its effect.
+    #[serde(flatten)]
+    pub report: PublishReport,
+    /// What it has undone and left out.
+    #[serde(flatten)]
+    pub details: RollbackReport,
 }
 
 /// The result of [`Command::Allow`].
@@ -170,9 +197,10 @@ pub struct AllowResult {
     pub report: PublishReport,
     /// The expressions that were not listed before.
     pub not_listed: Vec<String>,
-    /// The first entries of feeds that stay listed below an allowed host or directory.
-    #[serde(default)]
+    /// Every entry that still lists a part of an allowed host or directory.
     pub still_listed: Vec<String>,
+    /// The listed entries that came as bare hashes, and so may do that too.
+    pub unsearchable_count: u64,
     /// Why entries other than `still_listed` may stay listed. The change is saved nevertheless.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub search_error: Option<String>,
@@ -204,32 +232,22 @@ pub fn publish_changes(
         size_overrides,
         ..GuardInput::default()
     });
-    let header = RequestHeader {
-        replace,
-        dry_run,
-        change_count,
-        rollback: false,
-        state_size: None,
-        parent_index_size: None,
-        hold_popular_sites,
-        guard,
-    };
-    let PublicationResult { report, blocked } = send_publication(socket_path, &header, changes, &[], timeout)?;
-    let allowlisted = blocked.allowlisted.first().map(|expression| format!("{expression} is on the allowlist"));
-    let cause = blocked.held.first().map(ToString::to_string).or(allowlisted);
+    let header =
+        RequestHeader { replace, dry_run, change_count, hold_popular_sites, guard, ..RequestHeader::default() };
+    let publication = Publication { header: &header, changes, expressions: &[], state: &[] };
+    let PublicationResult { report, omissions } = send_publication(socket_path, &publication, timeout)?;
+    let allowlisted = omissions.allowlisted.first().map(|expression| format!("{expression} is on the allowlist"));
+    let cause = omissions.held.first().map(ToString::to_string).or(allowlisted);
     cause.map_or(Ok(report), |cause| Err(ApiError::InvalidRequest(format!("the publisher omits an entry: {cause}"))))
 }
 
-/// Like [`publish_changes`], with all fields of the `header`. `state` has `state_size` bytes, and then
-/// `parent_index_size` bytes.
-pub fn send_publication(
+/// Like [`publish_changes`], with all parts of a request. It completes with a [`PublicationResult`] or a [`RollbackResult`].
+pub fn send_publication<T: DeserializeOwned>(
     socket_path: &Path,
-    header: &RequestHeader,
-    changes: &[Change],
-    state: &[u8],
+    publication: &Publication<'_>,
     timeout: Duration,
-) -> Result<PublicationResult, ApiError> {
-    send_request(socket_path, header, changes, state, timeout)
+) -> Result<T, ApiError> {
+    send_request(socket_path, timeout, |writer| write_publication(writer, publication))
 }
 
 /// Sends `command` to the publisher at `socket_path` and waits for its result.
@@ -238,15 +256,13 @@ pub fn send_command<T: DeserializeOwned>(
     command: &Command,
     timeout: Duration,
 ) -> Result<T, ApiError> {
-    send_request(socket_path, command, &[], &[], timeout)
+    send_request(socket_path, timeout, |writer| write_message(writer, command))
 }
 
 fn send_request<T: DeserializeOwned>(
     socket_path: &Path,
-    first_line: &impl Serialize,
-    changes: &[Change],
-    state: &[u8],
     timeout: Duration,
+    write_request: impl FnOnce(&mut BufWriter<&UnixStream>) -> io::Result<()>,
 ) -> Result<T, ApiError> {
     let report_unavailable = |cause| ApiError::Unavailable { service: "publisher", cause };
     let stream = connect_socket(socket_path)
@@ -255,15 +271,13 @@ fn send_request<T: DeserializeOwned>(
         stream.set_read_timeout(Some(timeout))?;
         stream.set_write_timeout(Some(timeout))?;
         let mut writer = BufWriter::new(&stream);
-        write_message(&mut writer, first_line)?;
-        let result = changes
-            .iter()
-            .try_for_each(|change| write_change(&mut writer, change))
-            .and_then(|()| writer.write_all(state))
-            .and_then(|()| writer.flush());
+        let result = write_request(&mut writer).and_then(|()| writer.flush());
         // A publisher that refuses a request by its header responds and closes without reading the changes.
         result.or_else(|error| if error.kind() == io::ErrorKind::BrokenPipe { Ok(()) } else { Err(error) })?;
-        read_message(&mut BufReader::new(&stream))?.ok_or(io::Error::from(io::ErrorKind::UnexpectedEof))
+        // A response names any number of entries, so it has no size limit.
+        let mut line = Vec::new();
+        BufReader::new(&stream).read_until(b'\n', &mut line)?;
+        io::Result::Ok(serde_json::from_slice(&line)?)
     };
     match exchange() {
         Ok(Response::Completed(report)) => Ok(report),
@@ -291,18 +305,45 @@ pub fn read_request(reader: &mut impl BufRead, max_change_count: u64) -> io::Res
             format!("change_count is {}; the limit from max_records is {max_change_count}", header.change_count);
         return Err(io::Error::other(message));
     }
-    let changes = (0..header.change_count).map(|_| read_change(reader)).collect::<io::Result<_>>()?;
-    let state = header.state_size.map(|size| read_section(reader, size, RollbackState::decode)).transpose()?;
-    let parent_index = read_section(reader, header.parent_index_size.unwrap_or(0), ParentIndex::decode)?;
-    Ok(Request::Publish(header, changes, state, parent_index))
+    let (mut changes, mut expressions) = (Vec::new(), Vec::new());
+    for _ in 0..header.change_count {
+        changes.push(read_change(reader)?);
+        if header.expressions {
+            expressions.push(read_expression(reader)?);
+        }
+    }
+    let state = header.state_size.map(|size| read_section(reader, size)).transpose()?;
+    Ok(Request::Publish(header, changes, expressions, state))
 }
 
-fn read_section<T>(reader: &mut impl Read, size: u64, decode: fn(&[u8]) -> Result<T, SourceError>) -> io::Result<T> {
-    let mut bytes = Vec::new();
+fn read_section(reader: &mut impl Read, size: u64) -> io::Result<Vec<u8>> {
+    let mut bytes = Vec::with_capacity(size.min(1 << 16) as usize);
     if reader.take(size).read_to_end(&mut bytes)? as u64 != size {
         return Err(io::ErrorKind::UnexpectedEof.into());
     }
-    decode(&bytes).map_err(io::Error::other)
+    Ok(bytes)
+}
+
+fn read_expression(reader: &mut impl Read) -> io::Result<Box<str>> {
+    let mut size = [0; 4];
+    reader.read_exact(&mut size)?;
+    let size = u32::from_le_bytes(size).into();
+    if size > MAX_LINE_SIZE {
+        return Err(io::Error::other(format!("an expression has {size} bytes; the limit is {MAX_LINE_SIZE}")));
+    }
+    String::from_utf8(read_section(reader, size)?).map(Into::into).map_err(io::Error::other)
+}
+
+fn write_publication(writer: &mut impl Write, publication: &Publication<'_>) -> io::Result<()> {
+    write_message(writer, publication.header)?;
+    for (index, change) in publication.changes.iter().enumerate() {
+        write_change(writer, change)?;
+        if let Some(expression) = publication.expressions.get(index) {
+            writer.write_all(&(expression.len() as u32).to_le_bytes())?;
+            writer.write_all(expression.as_bytes())?;
+        }
+    }
+    writer.write_all(publication.state)
 }
 
 /// Writes the hash, the code, the size of the detail and the detail.
@@ -322,10 +363,10 @@ fn read_change(reader: &mut impl Read) -> io::Result<Change> {
     let [hash @ .., code, detail_size] = prefix;
     let detail = &mut [0; u8::MAX as usize][..detail_size.into()];
     reader.read_exact(detail)?;
-    match ThreatType::ALL.into_iter().find(|&threat_type| threat_type as u8 == code) {
-        Some(threat_type) => {
+    match RecordKind::from_code(code) {
+        Some(kind) => {
             let detail = str::from_utf8(detail).map_err(io::Error::other)?;
-            Record::new(hash, threat_type, detail).map(Change::Upsert).map_err(io::Error::other)
+            Record::new(hash, kind, detail).map(Change::Upsert).map_err(io::Error::other)
         }
         None if code == DELETE_CODE => Ok(Change::Delete(hash)),
         None => Err(io::Error::other(format!("unknown change code {code}"))),
@@ -334,21 +375,33 @@ fn read_change(reader: &mut impl Read) -> io::Result<Change> {
 
 #[cfg(test)]
 mod tests {
+    use blindlist_table::ThreatType;
+
     use super::*;
 
     #[test]
     fn request_round_trips_and_every_truncation_is_an_error() {
         let changes = [Change::Delete([1; 32]), Change::Upsert(Record::new([2; 32], ThreatType::Other, "é").unwrap())];
-        let mut bytes = Vec::new();
-        write_message(&mut bytes, &serde_json::json!({ "replace": true, "dry_run": false, "change_count": 2, "rollback": false, "hold_popular_sites": true }))
+        let minimal_header =
+            r#"{"replace":true,"dry_run":false,"change_count":2,"rollback":false,"hold_popular_sites":true}"#;
+        for expressions in [vec![], vec!["".into(), "a.example/".into()]] {
+            let header =
+                RequestHeader { expressions: !expressions.is_empty(), ..serde_json::from_str(minimal_header).unwrap() };
+            let mut bytes = Vec::new();
+            write_publication(
+                &mut bytes,
+                &Publication { header: &header, changes: &changes, expressions: &expressions, state: &[] },
+            )
             .unwrap();
-        changes.iter().for_each(|change| write_change(&mut bytes, change).unwrap());
-        assert!(
-            matches!(read_request(&mut &bytes[..], 2), Ok(Request::Publish(_, actual, None, _)) if actual == changes)
-        );
-        assert!(read_request(&mut &bytes[..], 1).is_err());
-        for size in 0..bytes.len() {
-            assert!(read_request(&mut &bytes[..size], 2).is_err(), "size={size}");
+            let Ok(Request::Publish(_, actual_changes, actual_expressions, None)) = read_request(&mut &bytes[..], 2)
+            else {
+                panic!("expected a publication");
+            };
+            assert_eq!((&actual_changes[..], actual_expressions), (&changes[..], expressions));
+            assert!(read_request(&mut &bytes[..], 1).is_err());
+            for size in 0..bytes.len() {
+                assert!(read_request(&mut &bytes[..size], 2).is_err(), "size={size}");
+            }
         }
     }
 }

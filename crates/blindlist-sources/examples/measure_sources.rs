@@ -4,7 +4,7 @@ use std::error::Error;
 use std::ops::Range;
 use std::time::Instant;
 
-use blindlist_sources::{FeedAction, FeedBatch, ParsedFile, PopularHosts, SourceError, Sources, Update};
+use blindlist_sources::{Contents, FeedAction, FeedBatch, ParsedFile, PopularHosts, SourceError, Sources, Update};
 use blindlist_table::{Change, Geometry, Metadata, Record, Seed, Table, ThreatType};
 use blindlist_url::hash_expression;
 use rayon::prelude::*;
@@ -13,11 +13,16 @@ const SMALL_FEED_COUNT: u64 = 10_000;
 const CHANGE_COUNT: u64 = 300;
 
 fn create_batch(name: &str, indices: Range<u64>) -> FeedBatch {
-    let create_record =
-        |index| Record::new(hash_expression(&format!("{name}-{index}.example/")), ThreatType::Other, "");
-    let changes: Vec<_> = indices.into_par_iter().map(|index| Change::Upsert(create_record(index).unwrap())).collect();
+    let expressions: Vec<Box<str>> =
+        indices.into_par_iter().map(|index| format!("{name}-{index}.example/").into()).collect();
+    let create_record = |expression: &str| Record::new(hash_expression(expression), ThreatType::Other, "").unwrap();
+    let changes = expressions.par_iter().map(|expression| Change::Upsert(create_record(expression))).collect();
     let mut batch = FeedBatch::default();
-    batch.add_feed(name.to_owned(), FeedAction::Import(ParsedFile::new(&changes)), &changes);
+    batch.add_feed(
+        name.to_owned(),
+        FeedAction::Import(ParsedFile::default()),
+        Contents::new(changes, expressions).unwrap(),
+    );
     batch
 }
 
@@ -27,8 +32,8 @@ fn main() -> Result<(), Box<dyn Error>> {
     let (mut metadata, popular_hosts) = (Metadata::default(), PopularHosts::default());
     let mut measure = |label: &str, operation: &dyn Fn(&Sources<'_>) -> Result<Update, SourceError>| {
         let start = Instant::now();
-        let mut sources = Sources::open(&table, None, &metadata, &popular_hosts)?;
-        sources.apply_update(operation(&sources)?)?;
+        let mut sources = Sources::open(&table, None, &metadata, &popular_hosts, 0)?;
+        sources.apply_operation(|sources| Ok((operation(sources)?, ())))?;
         let update = sources.into_update();
         let planning_time = start.elapsed();
         metadata = metadata.apply_changes(&update.metadata_changes)?;
@@ -45,12 +50,15 @@ fn main() -> Result<(), Box<dyn Error>> {
     };
     for offset in (0..4).map(|round| round * CHANGE_COUNT) {
         for (name, count) in [("large", entry_count), ("small", SMALL_FEED_COUNT)] {
-            let batch = create_batch(name, offset..offset + count);
+            let batch = create_batch(name, 0..count + offset - 3 * CHANGE_COUNT);
             measure(&format!("{name} feed from {offset}"), &|sources| Ok(sources.update_feeds(&batch)?.0))?;
         }
         measure("allow", &|sources| {
-            Ok(sources.allow_urls(&[format!("large-{}.example", entry_count - 1 - offset)])?.0)
+            let urls = [format!("large-{}.example", entry_count - 1 - offset)];
+            sources.find_narrower_entries(&urls)?;
+            Ok(sources.allow_urls(&urls)?.0)
         })?;
+        measure("search", &|sources| sources.search_host("large-5000.example").map(|_| Update::default()))?;
         measure("status", &|sources| sources.count_entries().map(|_| Update::default()))?;
     }
     Ok(())

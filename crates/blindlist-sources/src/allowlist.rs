@@ -1,37 +1,14 @@
-//! The allowlist and the held entries. No expression of an allowlisted URL is ever listed.
+//! The allowlist and the held entries. An allowlisted URL has no entry, and an exception while another entry covers it.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 
 use blindlist_feed::Location;
 use blindlist_table::Metadata;
 use blindlist_url::{CanonicalUrl, hash_expression};
-use serde::{Deserialize, Serialize};
 
 use crate::catalog::Catalog;
 use crate::rewrite::{Effect, Resolver, Scope, list_expressions};
 use crate::{Hash, HeldEntry, HoldCause, SourceError, Sources, Update, parse_argument};
-
-/// The decisions against one entry that [`Sources::disallow_urls`] ends.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct Exclusion {
-    /// The entry's expression.
-    pub expression: String,
-    /// Whether it is on the allowlist.
-    pub is_allowlisted: bool,
-    /// Whether it has a manual or temporary delete.
-    pub is_deleted: bool,
-    /// Whether that delete has outlasted a removal from the allowlist, and so outlasts every repetition of it.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub is_delete_retained: bool,
-}
-
-impl Exclusion {
-    /// Returns whether [`Sources::disallow_urls`] would end one of these decisions.
-    pub fn is_removable(&self) -> bool {
-        self.is_allowlisted || (self.is_deleted && !self.is_delete_retained)
-    }
-}
 
 /// Returns the other entries that a person takes for `expression`: with `www.`, and with or without a closing slash.
 fn list_variants(expression: &str) -> [String; 3] {
@@ -51,7 +28,7 @@ pub fn list_exempt_hashes(metadata: &Metadata) -> Vec<Hash> {
 }
 
 /// Parses an argument that must name exactly one entry in each of its readings.
-fn parse_entry(url: &str) -> Result<Location, SourceError> {
+pub(crate) fn parse_entry(url: &str) -> Result<Location, SourceError> {
     let location = parse_argument(url)?;
     if location.has_host_wildcard || location.has_path_wildcard {
         return Err(SourceError::Wildcard { url: url.to_owned() });
@@ -77,7 +54,7 @@ impl Sources<'_> {
         self.catalog.held.values().cloned().collect()
     }
 
-    /// Unlists URLs and adds them to the allowlist. Fails if another entry would still list one of them. Also
+    /// Adds URLs to the allowlist. Fails if an entry that no exception cancels would still list one of them. Also
     /// returns the expressions that are not listed anyway.
     pub fn allow_urls(&self, arguments: &[String]) -> Result<(Update, Vec<String>), SourceError> {
         let locations = arguments.iter().map(|url| parse_entry(url)).collect::<Result<Vec<_>, _>>()?;
@@ -98,10 +75,17 @@ impl Sources<'_> {
         let mut not_listed = Vec::new();
         for (location, argument) in locations.iter().zip(arguments) {
             let expression = location.url.get_entry_expression();
-            if let Some(parent) = location.list_urls().flat_map(CanonicalUrl::get_expressions).find(stays_listed) {
+            let is_uncancelled = |url: &CanonicalUrl, parent: &String| {
+                stays_listed(parent) && !url.is_entry_cancelled(parent, url.as_entry_expression())
+            };
+            let find_parent =
+                |url: &CanonicalUrl| url.get_expressions().into_iter().find(|parent| is_uncancelled(url, parent));
+            if let Some(parent) = location.list_urls().find_map(find_parent) {
                 return Err(SourceError::ListedParent { expression, parent });
             }
-            if let Some(variant) = list_variants(&expression).into_iter().find(stays_listed) {
+            let expressions: Vec<_> = location.list_urls().flat_map(CanonicalUrl::get_expressions).collect();
+            let is_other_entry = |other: &String| !expressions.contains(other) && stays_listed(other);
+            if let Some(variant) = list_variants(&expression).into_iter().find(is_other_entry) {
                 return Err(SourceError::ListedVariant { expression, variant });
             }
             if location.list_hashes().any(|hash| self.is_listed(&hash)) {
@@ -109,10 +93,14 @@ impl Sources<'_> {
             }
             // A path may contain these delimiters, so several URLs can parse as one.
             let parts = argument.split([',', ';', '|', ' ', '\t', '\n']).filter_map(|part| parse_entry(part).ok());
-            if let Some(variant) = parts.flat_map(|part| part.url.get_expressions()).find(stays_listed) {
+            let parts: Vec<_> = parts.map(|part| part.url).collect();
+            let mut part_expressions = parts.iter().filter(|_| parts.len() > 1).flat_map(CanonicalUrl::get_expressions);
+            if let Some(variant) = part_expressions.find(stays_listed) {
                 return Err(SourceError::ListedVariant { expression, variant });
             }
-            not_listed.push(expression);
+            if !expressions.iter().any(stays_listed) {
+                not_listed.push(expression);
+            }
         }
         // The cause of a hold may change.
         hashes.extend(catalog.held.keys());
@@ -123,7 +111,7 @@ impl Sources<'_> {
     /// Undoes [`allow_urls`](Self::allow_urls). For a URL that is not allowlisted, ends its manual or temporary delete,
     /// unless an earlier call has kept that delete. So a repeated call has no further effect.
     pub fn disallow_urls(&self, urls: &[String]) -> Result<Update, SourceError> {
-        let mut limits = Vec::new();
+        let (mut catalog, mut keeps_delete) = (self.catalog.clone(), BTreeMap::new());
         for url in urls {
             // The allowlist may have expressions that are not valid arguments.
             let is_verbatim = self.catalog.allowlist.contains_key(&hash_expression(url));
@@ -131,69 +119,37 @@ impl Sources<'_> {
             if is_verbatim && !expressions.as_ref().is_ok_and(|expressions| expressions.contains(url)) {
                 expressions = Ok(vec![url.clone()]);
             }
-            let exclusions = expressions?.into_iter().map(|expression| self.find_exclusion(expression));
-            let mut exclusions = exclusions.collect::<Result<Vec<_>, _>>()?;
-            let is_allowlisted = exclusions.iter().any(|exclusion| exclusion.is_allowlisted);
-            if !is_allowlisted && !exclusions.iter().any(|exclusion| exclusion.is_deleted) {
-                return Err(SourceError::NotAllowlisted { expression: exclusions.swap_remove(0).expression });
-            }
-            if !exclusions.iter().any(Exclusion::is_removable) {
-                return Err(SourceError::RetainedDelete { expression: exclusions.swap_remove(0).expression });
-            }
-            let create_limit = |exclusion: Exclusion| {
-                let is_deleted = is_allowlisted || exclusion.is_delete_retained;
-                Exclusion { is_allowlisted: false, is_deleted, is_delete_retained: is_deleted, ..exclusion }
-            };
-            limits.extend(exclusions.into_iter().map(create_limit));
-        }
-        Ok(self.limit_exclusions(&limits)?.0)
-    }
-
-    fn find_exclusion(&self, expression: String) -> Result<Exclusion, SourceError> {
-        let hash = hash_expression(&expression);
-        let statements = self.find_entry(&hash)?.statements;
-        Ok(Exclusion {
-            expression,
-            is_allowlisted: self.catalog.allowlist.contains_key(&hash),
-            is_deleted: statements.has_delete(),
-            is_delete_retained: statements.is_delete_retained,
-        })
-    }
-
-    /// Returns the state of each entry that [`disallow_urls`](Self::disallow_urls) may change for `urls`.
-    pub fn list_exclusions(&self, urls: &[String]) -> Result<Vec<Exclusion>, SourceError> {
-        let parsed = urls.iter().flat_map(|url| parse_expressions(url)).flatten();
-        let expressions: BTreeSet<_> = parsed.chain(urls.iter().cloned()).collect();
-        expressions.into_iter().map(|expression| self.find_exclusion(expression)).collect()
-    }
-
-    /// Ends each decision that is `false` in `limits`, and also returns whether there was one.
-    pub fn limit_exclusions(&self, limits: &[Exclusion]) -> Result<(Update, bool), SourceError> {
-        let mut catalog = self.catalog.clone();
-        let (mut hashes, mut deleted_hashes, mut retained_hashes) = (Vec::new(), BTreeSet::new(), BTreeSet::new());
-        for limit in limits {
-            let hash = hash_expression(&limit.expression);
-            if !limit.is_allowlisted && catalog.allowlist.remove(&hash).is_some() {
+            let mut expressions = expressions?;
+            let hashes: Vec<_> = expressions.iter().map(|expression| hash_expression(expression)).collect();
+            let is_allowlisted = hashes.iter().any(|hash| self.catalog.allowlist.contains_key(hash));
+            let (mut has_delete, mut has_removable_delete) = (false, false);
+            for hash in hashes {
+                let statements = self.find_entry(&hash)?.statements;
+                has_delete |= statements.has_delete();
+                has_removable_delete |= statements.has_delete() && !statements.is_delete_retained;
+                keeps_delete.insert(hash, is_allowlisted || statements.is_delete_retained);
+                catalog.allowlist.remove(&hash);
                 catalog.requested_expressions.remove(&hash);
-                hashes.push(hash);
             }
-            if !limit.is_deleted && self.find_entry(&hash)?.statements.remove_deletes() {
-                deleted_hashes.insert(hash);
-                hashes.push(hash);
+            if !is_allowlisted && !has_removable_delete {
+                let expression = expressions.swap_remove(0);
+                return Err(if has_delete {
+                    SourceError::RetainedDelete { expression }
+                } else {
+                    SourceError::NotAllowlisted { expression }
+                });
             }
-            retained_hashes.extend(limit.is_delete_retained.then_some(hash));
         }
-        let has_effect = !hashes.is_empty();
-        hashes.extend(catalog.held.keys().chain(&retained_hashes));
+        let mut hashes: Vec<_> = keeps_delete.keys().chain(catalog.held.keys()).copied().collect();
         hashes.sort_unstable();
-        let update = self.rewrite_entries(&catalog, &hashes, Scope::Items, |hash, _, entry| {
-            if deleted_hashes.contains(hash) {
-                entry.statements.remove_deletes();
+        self.rewrite_entries(&catalog, &hashes, Scope::Items, |hash, _, entry| {
+            match keeps_delete.get(hash) {
+                Some(true) => entry.statements.is_delete_retained = true,
+                Some(false) => entry.statements.remove_deletes(),
+                None => {}
             }
-            entry.statements.is_delete_retained |= retained_hashes.contains(hash);
             Effect::Changed
-        })?;
-        Ok((update, has_effect))
+        })
     }
 
     /// Lists the held entry `url`, for as long as a feed lists it.

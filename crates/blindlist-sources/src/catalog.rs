@@ -1,7 +1,6 @@
-//! The state that is not per entry: the feeds, the allowlist and the held entries.
+//! The state that is not per entry: the feeds and their settings, the allowlist, the exceptions and the held entries.
 //!
-//! A new field needs a new reserved key. Earlier publishers would drop the statements that they do not know, so the
-//! first change to their state replaces [`ReservedKey::Feeds`] by [`FORMAT_MARKER`], which they refuse.
+//! A new field needs a new reserved key, and a changed one a new [`FORMAT_VERSION`] with a step in `migration`.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
@@ -11,108 +10,83 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::entry::Origin;
-use crate::history::FeedHistory;
-use crate::recent_files::RecentFile;
+use crate::migration::read_earlier_feeds;
 use crate::{Hash, SourceError};
 
-/// An incomplete integer, and so no encoding of feeds.
-const FORMAT_MARKER: &[u8] = &[0x82];
+/// The value of [`ReservedKey::Format`] is this number with the high bit set. That is an incomplete integer, which the
+/// releases without a version refuse.
+const FORMAT_VERSION: u8 = 3;
+pub(crate) const FORMAT_FLAG: u8 = 0x80;
 
 /// The last byte of a reserved key. The other bytes are 0xff, so these keys follow those of all entries.
 #[derive(Clone, Copy)]
-enum ReservedKey {
-    Feeds,
-    Allowlist,
-    Held,
-    /// The [`EarlierFlags`] of each feed.
-    EarlierFlags,
-    /// The feeds of a state with [`FORMAT_MARKER`].
-    MigratedFeeds,
-    RequestedExpressions,
-    LastReplacement,
-    FeedHistories,
-    RecentFiles,
-    NextGeneration,
+pub(crate) enum ReservedKey {
+    Format = 0,
+    Allowlist = 1,
+    Held = 2,
+    RequestedExpressions = 5,
+    HasReplacement = 6,
+    Feeds = 10,
+    RemovedFeeds = 11,
+    Settings = 12,
+    Exceptions = 13,
+    ExceptionOverrides = 14,
+    HasDomainList = 15,
 }
 
-impl ReservedKey {
-    fn to_bytes(self) -> MetadataKey {
-        let mut key = [u8::MAX; 32];
-        key[31] = self as u8;
-        key
-    }
-
-    fn read_value<T: DeserializeOwned + Default>(self, metadata: &Metadata) -> Result<T, SourceError> {
-        Ok(metadata.get_value(&self.to_bytes()).map(postcard::from_bytes).transpose()?.unwrap_or_default())
-    }
-
-    fn write_change<T: Serialize + Default + PartialEq>(self, output: &mut Vec<u8>, old: &T, new: &T) {
-        if old != new {
-            let value = (*new != T::default()).then(|| postcard::to_stdvec(new).expect("a Vec has no size limit"));
-            write_metadata_entry(output, &self.to_bytes(), &value.unwrap_or_default());
-        }
-    }
+/// Returns the reserved key with the last byte `index`.
+pub(crate) fn create_reserved_key(index: u8) -> MetadataKey {
+    let mut key = [u8::MAX; 32];
+    key[31] = index;
+    key
 }
 
 pub(crate) fn is_reserved_key(key: &MetadataKey) -> bool {
-    *key >= ReservedKey::Feeds.to_bytes()
+    *key >= create_reserved_key(0)
 }
 
-/// Identifies the file that a feed was last imported from.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct FileVersion {
-    /// Changes whenever the file or the import options may have changed. It differs between hosts.
-    pub fingerprint: String,
-    /// The modification time, in Unix seconds and nanoseconds.
-    pub modification_time: (i64, i64),
-    /// A digest of the records, which does not depend on the file's format.
-    pub content_digest: [u8; 32],
-    /// The distinct entries of the file.
-    pub entry_count: u64,
+/// Decodes the value of the reserved key `index`, and ignores trailing bytes.
+pub(crate) fn read_reserved_value<T: DeserializeOwned + Default>(
+    metadata: &Metadata,
+    index: u8,
+) -> Result<T, SourceError> {
+    Ok(metadata.get_value(&create_reserved_key(index)).map(postcard::from_bytes).transpose()?.unwrap_or_default())
 }
 
-/// A file that may end before the feed does.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Truncation {
-    /// The number of the unterminated last line, or 0.
-    line: u64,
-    /// Whether the feed's missing entries stay listed.
-    pub blocks_removals: bool,
-    reserved: i64,
-}
-
-impl Truncation {
-    pub fn new(line: Option<u64>, blocks_removals: bool) -> Self {
-        Self { line: line.unwrap_or(0), blocks_removals, reserved: 0 }
+impl ReservedKey {
+    fn read_value<T: DeserializeOwned + Default>(self, metadata: &Metadata) -> Result<T, SourceError> {
+        read_reserved_value(metadata, self as u8)
     }
 
-    pub fn get_line(self) -> Option<u64> {
-        (self.line > 0).then_some(self.line)
+    fn encode_value<T: Serialize + Default + PartialEq>(self, value: &T) -> (u8, Vec<u8>) {
+        let bytes = (*value != T::default()).then(|| postcard::to_stdvec(value).expect("a Vec has no size limit"));
+        (self as u8, bytes.unwrap_or_default())
     }
 }
 
-/// How the last file that could remove entries ended, and whether the present file is truncated.
+/// A modification time, in Unix seconds and nanoseconds.
+pub(crate) type FileTime = (i64, i64);
+
+/// When and where a watched file was last imported.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct FeedEnding {
-    pub is_terminated: bool,
+pub(crate) struct ImportStamp {
+    /// The latest modification time of an imported file.
+    pub modification_time: FileTime,
+    /// The publisher that has imported the last one. Earlier releases have not recorded it.
+    pub publisher_id: Option<u64>,
+}
+
+/// The last file of a feed of which nothing was held.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct AppliedFile {
+    pub modification_time: FileTime,
+    /// The last entry of the last complete file.
     pub last_entry: Option<Hash>,
     pub entry_count: u64,
-    pub truncation: Option<Truncation>,
-}
-
-/// What an earlier release has stored instead of a [`FeedHistory`].
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct EarlierFlags {
-    /// Whether the last accepted file was provably complete.
-    pub is_complete: bool,
-    adds_entries: bool,
-}
-
-/// An entry count that a feed had until a file with the modification time `end_time`, in Unix seconds.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct PastCount {
-    pub entry_count: u64,
-    pub end_time: u64,
+    /// The last `entry_count` that was not 0.
+    pub nonzero_count: u64,
+    /// The entries that other lines of the file cancelled.
+    pub cancelled_count: u64,
 }
 
 /// What the publisher knows of one feed.
@@ -120,35 +94,32 @@ pub(crate) struct PastCount {
 pub(crate) struct FeedState {
     /// Names the feed in the state of its entries.
     pub id: u32,
-    /// The last imported file.
-    pub file: FileVersion,
-    pub ending: FeedEnding,
-    /// While the guard holds the file for its size, the entry count that it is compared with.
-    pub count_before_hold: Option<u64>,
-    /// The accepted counts of the last day that no later one reaches, oldest and highest first.
-    pub past_counts: Vec<PastCount>,
-    /// Stored under [`ReservedKey::FeedHistories`].
-    #[serde(skip)]
-    pub history: FeedHistory,
-    /// The last imported files, oldest first. Stored under [`ReservedKey::RecentFiles`].
-    #[serde(skip)]
-    pub recent_files: Vec<RecentFile>,
-    /// Stored under [`ReservedKey::EarlierFlags`] until this release imports a file.
-    #[serde(skip)]
-    pub earlier_flags: Option<EarlierFlags>,
-}
-
-impl FeedState {
-    pub fn new(id: u32, history: FeedHistory) -> Self {
-        Self { id, history, ..Self::default() }
-    }
-}
-
-/// One file of a replacement of the whole list.
-#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct PublishedFile {
-    pub last_entries: Vec<Hash>,
+    pub stamp: ImportStamp,
+    /// Changes whenever the file or the import options may have changed. It differs between hosts.
+    pub fingerprint: String,
+    /// That of the last imported file.
+    pub content_digest: [u8; 32],
+    /// When a file with `content_digest` was first imported, in Unix seconds.
+    pub change_time: Option<u64>,
+    /// The distinct entries of the last imported file.
     pub entry_count: u64,
+    /// The columns that its import has used and ignored.
+    pub columns: Option<String>,
+    pub applied: AppliedFile,
+    /// The fault of a feed whose entries differ from those of the last imported file.
+    pub hold: Option<String>,
+    /// When the same file must be imported again, in Unix seconds.
+    pub next_import_time: Option<u64>,
+    /// Whether a rollback of this feed has replaced its contents, so that its files are ignored.
+    pub is_rolled_back: bool,
+}
+
+/// The contents of `feeds.toml` that apply.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct PublishedSettings {
+    /// TOML without comments.
+    pub text: String,
+    pub stamp: ImportStamp,
 }
 
 /// Why an entry is not listed without a person's action.
@@ -181,90 +152,98 @@ impl fmt::Display for HeldEntry {
     }
 }
 
+/// The source of an exception.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum SourceId {
+    /// `publish` or the first list.
+    Publication,
+    Feed(u32),
+}
+
 /// Each field is one metadata value, so a change to a feed does not replicate the allowlist again.
-#[derive(Clone)]
+#[derive(Clone, Default)]
 pub(crate) struct Catalog {
-    /// Whether the state has [`FORMAT_MARKER`].
-    is_migrated: bool,
     /// By file name.
     pub feeds: BTreeMap<String, FeedState>,
-    pub removed_feeds: BTreeMap<String, FeedHistory>,
+    /// Also the new names whose file a publisher has inherited.
+    pub removed_feeds: BTreeMap<String, ImportStamp>,
+    pub settings: PublishedSettings,
     /// The expression of each allowlisted hash.
     pub allowlist: BTreeMap<Hash, String>,
     pub held: BTreeMap<Hash, HeldEntry>,
     /// For an allowlisted hash, the further expressions that its URLs have through their paths before decoding.
     pub requested_expressions: BTreeMap<Hash, BTreeSet<String>>,
-    /// The files of the last replacement of the whole list, if there has been one.
-    pub last_replacement: Option<Vec<PublishedFile>>,
-    /// The generation that the list has been exported to.
-    pub next_generation: Option<u32>,
+    /// Whether a publication has replaced the whole list.
+    pub has_replacement: bool,
+    /// Whether the first list is declared to have only whole domains of two labels, which lie below no other entry.
+    pub has_domain_list: bool,
+    /// The expressions of the exceptions that each source states. No set is empty.
+    pub exceptions: BTreeMap<SourceId, BTreeSet<String>>,
+    /// Whether a rollback has restored or removed the exception of each expression, against its sources.
+    pub exception_overrides: BTreeMap<String, bool>,
 }
 
 impl Catalog {
     pub fn decode(metadata: &Metadata) -> Result<Self, SourceError> {
-        let is_migrated = metadata.get_value(&ReservedKey::Feeds.to_bytes()) == Some(FORMAT_MARKER);
-        let feeds_key = if is_migrated { ReservedKey::MigratedFeeds } else { ReservedKey::Feeds };
-        let mut feeds: BTreeMap<String, FeedState> = feeds_key.read_value(metadata)?;
-        let mut histories: BTreeMap<String, FeedHistory> = ReservedKey::FeedHistories.read_value(metadata)?;
-        let mut recent_files: BTreeMap<String, Vec<RecentFile>> = ReservedKey::RecentFiles.read_value(metadata)?;
-        let earlier_flags: BTreeMap<String, EarlierFlags> = ReservedKey::EarlierFlags.read_value(metadata)?;
-        for (name, feed) in &mut feeds {
-            feed.earlier_flags = earlier_flags.get(name).copied();
-            feed.recent_files = recent_files.remove(name).unwrap_or_default();
-            feed.history = histories.remove(name).unwrap_or_else(|| FeedHistory::from_earlier_state(feed));
-        }
+        let (feeds, removed_feeds) = match metadata.get_value(&create_reserved_key(ReservedKey::Format as u8)) {
+            Some(&[byte]) if byte == FORMAT_FLAG | FORMAT_VERSION => {
+                (ReservedKey::Feeds.read_value(metadata)?, ReservedKey::RemovedFeeds.read_value(metadata)?)
+            }
+            Some(&[byte]) if byte > FORMAT_FLAG | FORMAT_VERSION => {
+                return Err(SourceError::FormatVersion { actual: byte & !FORMAT_FLAG, max: FORMAT_VERSION });
+            }
+            _ => read_earlier_feeds(metadata)?,
+        };
         Ok(Self {
-            is_migrated,
             feeds,
-            removed_feeds: histories,
+            removed_feeds,
+            settings: ReservedKey::Settings.read_value(metadata)?,
             allowlist: ReservedKey::Allowlist.read_value(metadata)?,
             held: ReservedKey::Held.read_value(metadata)?,
             requested_expressions: ReservedKey::RequestedExpressions.read_value(metadata)?,
-            last_replacement: ReservedKey::LastReplacement.read_value(metadata)?,
-            next_generation: ReservedKey::NextGeneration.read_value(metadata)?,
+            // Format 2 has an optional list, whose first byte is the same.
+            has_replacement: ReservedKey::HasReplacement.read_value(metadata)?,
+            has_domain_list: ReservedKey::HasDomainList.read_value(metadata)?,
+            exceptions: ReservedKey::Exceptions.read_value(metadata)?,
+            exception_overrides: ReservedKey::ExceptionOverrides.read_value(metadata)?,
         })
     }
 
-    /// Returns whether a feed has been imported, even if it has been removed since.
-    pub fn has_had_feeds(&self) -> bool {
-        !self.feeds.is_empty() || !self.removed_feeds.is_empty()
+    /// Appends the changes that make `self` the catalog of `previous`. They remove the keys of earlier formats.
+    pub fn write_changes(&self, output: &mut Vec<u8>, previous: &Metadata) {
+        let values = BTreeMap::from([
+            (ReservedKey::Format as u8, vec![FORMAT_FLAG | FORMAT_VERSION]),
+            ReservedKey::Allowlist.encode_value(&self.allowlist),
+            ReservedKey::Held.encode_value(&self.held),
+            ReservedKey::RequestedExpressions.encode_value(&self.requested_expressions),
+            ReservedKey::HasReplacement.encode_value(&self.has_replacement),
+            ReservedKey::HasDomainList.encode_value(&self.has_domain_list),
+            ReservedKey::Feeds.encode_value(&self.feeds),
+            ReservedKey::RemovedFeeds.encode_value(&self.removed_feeds),
+            ReservedKey::Settings.encode_value(&self.settings),
+            ReservedKey::Exceptions.encode_value(&self.exceptions),
+            ReservedKey::ExceptionOverrides.encode_value(&self.exception_overrides),
+        ]);
+        for index in 0..=*values.keys().next_back().expect("the array is not empty") {
+            let (key, value) = (create_reserved_key(index), values.get(&index).map_or(&[][..], Vec::as_slice));
+            if previous.get_value(&key).unwrap_or_default() != value {
+                write_metadata_entry(output, &key, value);
+            }
+        }
     }
 
     /// Returns the origin of the records without state. A replacement names or removes every unattributed record.
     pub fn get_default_origin(&self) -> Origin {
-        if self.last_replacement.is_some() { Origin::Replacement } else { Origin::Unattributed }
+        if self.has_replacement { Origin::Replacement } else { Origin::Unattributed }
     }
 
-    /// Appends the metadata changes that turn `previous` into `self`.
-    pub fn write_changes(&self, output: &mut Vec<u8>, previous: &Self) {
-        if !previous.is_migrated {
-            write_metadata_entry(output, &ReservedKey::Feeds.to_bytes(), FORMAT_MARKER);
-        }
-        ReservedKey::Allowlist.write_change(output, &previous.allowlist, &self.allowlist);
-        ReservedKey::Held.write_change(output, &previous.held, &self.held);
-        ReservedKey::EarlierFlags.write_change(output, &previous.list_earlier_flags(), &self.list_earlier_flags());
-        let stored_feeds = if previous.is_migrated { &previous.feeds } else { &BTreeMap::new() };
-        ReservedKey::MigratedFeeds.write_change(output, stored_feeds, &self.feeds);
-        ReservedKey::RequestedExpressions.write_change(
-            output,
-            &previous.requested_expressions,
-            &self.requested_expressions,
-        );
-        ReservedKey::LastReplacement.write_change(output, &previous.last_replacement, &self.last_replacement);
-        ReservedKey::FeedHistories.write_change(output, &previous.list_histories(), &self.list_histories());
-        ReservedKey::RecentFiles.write_change(output, &previous.list_recent_files(), &self.list_recent_files());
-        ReservedKey::NextGeneration.write_change(output, &previous.next_generation, &self.next_generation);
+    pub fn find_feed_name(&self, feed_id: u32) -> Option<&str> {
+        self.feeds.iter().find(|(_, feed)| feed.id == feed_id).map(|(name, _)| name.as_str())
     }
 
-    fn list_earlier_flags(&self) -> BTreeMap<&String, EarlierFlags> {
-        self.feeds.iter().filter_map(|(name, feed)| Some((name, feed.earlier_flags?))).collect()
-    }
-
-    fn list_recent_files(&self) -> BTreeMap<&String, &Vec<RecentFile>> {
-        self.feeds.iter().map(|(name, feed)| (name, &feed.recent_files)).collect()
-    }
-
-    fn list_histories(&self) -> BTreeMap<&String, &FeedHistory> {
-        self.feeds.iter().map(|(name, feed)| (name, &feed.history)).chain(&self.removed_feeds).collect()
+    /// Calls `edit` with the exceptions that `source` states.
+    pub fn edit_exceptions(&mut self, source: SourceId, edit: impl FnOnce(&mut BTreeSet<String>)) {
+        edit(self.exceptions.entry(source).or_default());
+        self.exceptions.retain(|_, expressions| !expressions.is_empty());
     }
 }

@@ -2,6 +2,7 @@
 
 use std::sync::mpsc::{self, Receiver, Sender};
 use std::sync::{Arc, Mutex};
+use std::time::UNIX_EPOCH;
 
 use blindlist_runtime::lock;
 use blindlist_table::{Applied, ChangeCounts, Metadata, Table};
@@ -15,9 +16,6 @@ pub enum Failure {
     /// The list is unchanged.
     #[error("{0}")]
     Refused(String),
-    /// The list is unchanged, and may have the request's effect already.
-    #[error("{0}")]
-    NothingToChange(String),
     /// The request may be repeated.
     #[error("{0}")]
     Unavailable(String),
@@ -25,12 +23,7 @@ pub enum Failure {
 
 impl From<SourceError> for Failure {
     fn from(error: SourceError) -> Self {
-        match error {
-            SourceError::NotAllowlisted { .. } | SourceError::RetainedDelete { .. } | SourceError::NotHeld { .. } => {
-                Self::NothingToChange(error.to_string())
-            }
-            _ => Self::Refused(error.to_string()),
-        }
+        Self::Refused(error.to_string())
     }
 }
 
@@ -76,6 +69,11 @@ pub trait VersionWriter: Send + Sync {
 
     /// Runs `query` without waiting for a version that is being saved, or drops it.
     fn submit_query(&self, query: Query);
+
+    /// Returns the time of an operation that starts now.
+    fn read_unix_seconds(&self) -> u64 {
+        UNIX_EPOCH.elapsed().unwrap_or_default().as_secs()
+    }
 }
 
 /// Whether an edit is saved, and whether its requester still waits for it.
@@ -111,15 +109,17 @@ pub struct ListEditor {
 
 /// Writes one version with the edits that `take_edits` returns when it starts.
 fn write_edits(
-    writer: &dyn VersionWriter,
+    writer: &Arc<dyn VersionWriter>,
     popular_hosts: &SharedHosts,
     dry_run: bool,
     take_edits: impl FnOnce() -> Vec<QueuedEdit> + Send + 'static,
 ) {
     let ((requester_sender, requesters), popular_hosts) = (mpsc::channel(), Arc::clone(popular_hosts));
+    let clock = Arc::clone(writer);
     let planner: Planner = Box::new(move |table, metadata| {
         let popular_hosts = Arc::clone(&lock(&popular_hosts));
-        let mut sources = Sources::open(table, None, metadata, &popular_hosts).map_err(Failure::from);
+        let mut sources =
+            Sources::open(table, None, metadata, &popular_hosts, clock.read_unix_seconds()).map_err(Failure::from);
         let requesters: Vec<_> = take_edits().into_iter().filter_map(|edit| edit(&mut sources)).collect();
         let sources = sources.ok().filter(|_| !requesters.is_empty()).ok_or("every edit is refused")?;
         let _ = requester_sender.send(requesters);
@@ -141,7 +141,7 @@ impl ListEditor {
             let wait_for_edit = || lock(&receiver).recv();
             while let Ok(first_edit) = wait_for_edit() {
                 let receiver = Arc::clone(&receiver);
-                write_edits(&*writer, &popular_hosts, false, move || {
+                write_edits(&writer, &popular_hosts, false, move || {
                     // If the version has been interrupted already, `wait_for_edit` holds the lock until the next edit.
                     let receiver = receiver.try_lock();
                     [first_edit].into_iter().chain(receiver.iter().flat_map(|receiver| receiver.try_iter())).collect()
@@ -165,8 +165,8 @@ impl ListEditor {
             if !is_current() {
                 return Err(Failure::Unavailable("the request was withdrawn".into()));
             }
-            let (update, value) = operation(sources)?;
-            Ok((sources.apply_update(update)?, sources.record_count, value))
+            let (counts, value) = sources.apply_operation(operation)?;
+            Ok((counts, sources.record_count, value))
         };
         let ((result_sender, result), (version_sender, version)) = (mpsc::channel(), mpsc::channel());
         let edit: QueuedEdit = Box::new(move |sources| {
@@ -176,7 +176,7 @@ impl ListEditor {
             version_sender
         });
         if dry_run {
-            write_edits(&*self.writer, &self.popular_hosts, true, || vec![edit]);
+            write_edits(&self.writer, &self.popular_hosts, true, || vec![edit]);
         } else {
             // A failure drops the edit, which ends the wait below.
             let _ = self.queue.send(edit);
@@ -191,9 +191,10 @@ impl ListEditor {
         query: impl FnOnce(&Sources<'_>) -> Result<T, SourceError> + Send + 'static,
     ) -> Result<T, Failure> {
         let ((sender, result), popular_hosts) = (mpsc::channel(), Arc::clone(&self.popular_hosts));
+        let unix_seconds = self.writer.read_unix_seconds();
         self.writer.submit_query(Box::new(move |table, staged, metadata| {
             let popular_hosts = Arc::clone(&lock(&popular_hosts));
-            let sources = Sources::open(table, staged, metadata, &popular_hosts);
+            let sources = Sources::open(table, staged, metadata, &popular_hosts, unix_seconds);
             let _ = sender.send(sources.and_then(|sources| query(&sources)));
         }));
         Ok(result.recv()??)

@@ -2,20 +2,28 @@
 
 use std::borrow::Cow;
 
-use blindlist_feed::{ParentTags, get_specificity};
+use blindlist_feed::get_specificity;
 use blindlist_table::{MAX_DETAIL_SIZE, Record, ThreatType};
 use serde::de::Error;
 use serde::{Deserialize, Deserializer, Serialize};
 
-use crate::catalog::is_reserved_key;
+use crate::catalog::{SourceId, is_reserved_key};
 use crate::{Hash, SourceError, Sources};
 
 /// A longer detail that equals that of the entry's record is stored only in the table. That halves the replicated bytes
 /// of such an entry, and costs a table lookup whenever it is decoded.
 const MAX_REPEATED_DETAIL_SIZE: usize = 32;
 
-/// Starts a value with [`ParentTags`]. It is a padded integer, and so starts no encoding of listings.
-const TAGS_MARKER: &[u8] = &[0x80, 0x00];
+/// Of a longer expression only this many bytes are stored.
+const MAX_EXPRESSION_SIZE: usize = 16 << 10;
+
+/// A value with a header starts with this bit and the flags below, and then 0. That is a padded integer, and so starts
+/// no encoding of listings.
+const HEADER_FLAG: u8 = 0x80;
+/// Without it the header is that of format 2, which has unused tags of five bytes.
+const EXPRESSION_FLAG: u8 = 1;
+const LISTED_FLAG: u8 = 2;
+const TEMPORARY_FLAG: u8 = 4;
 
 /// One feed's record for an entry.
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -39,24 +47,26 @@ pub enum Override {
 /// A record without its hash.
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct RecordValue {
-    threat_type: ThreatType,
+    pub threat_type: ThreatType,
     #[serde(deserialize_with = "deserialize_detail")]
-    detail: String,
+    pub detail: Box<str>,
 }
 
-fn deserialize_detail<'de, D: Deserializer<'de>>(deserializer: D) -> Result<String, D::Error> {
-    let detail = String::deserialize(deserializer)?;
+fn deserialize_detail<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Box<str>, D::Error> {
+    let detail = Box::<str>::deserialize(deserializer)?;
     (detail.len() <= MAX_DETAIL_SIZE)
         .then_some(detail)
         .ok_or_else(|| D::Error::custom("detail exceeds MAX_DETAIL_SIZE"))
 }
 
-impl From<&Record> for RecordValue {
-    fn from(record: &Record) -> Self {
-        Self {
-            threat_type: record.threat_type().expect("sources hold no exceptions"),
-            detail: record.detail().to_owned(),
-        }
+impl RecordValue {
+    /// Returns `None` for an exception.
+    pub fn from_record(record: &Record) -> Option<Self> {
+        Some(Self { threat_type: record.threat_type()?, detail: record.detail().into() })
+    }
+
+    pub fn to_record(&self, hash: &Hash) -> Record {
+        Record::new(*hash, self.threat_type, &self.detail).expect("the detail comes from a record")
     }
 }
 
@@ -95,7 +105,7 @@ pub(crate) struct Statements {
 impl Statements {
     /// Returns the statements that follow from the table's `record`, and that therefore are not stored.
     fn infer(kind: Option<Override>, default_origin: Option<Origin>, record: Option<&Record>) -> Self {
-        let value = record.map(RecordValue::from);
+        let value = record.and_then(RecordValue::from_record);
         let origin = match kind {
             Some(Override::Temporary) => return Self { temporary: Some(value), ..Self::default() },
             Some(Override::Manual) => Some(Origin::Update),
@@ -121,10 +131,10 @@ impl Statements {
         self.base.as_ref().is_some_and(|base| base.value.is_none()) || self.temporary == Some(None)
     }
 
-    /// Ends a manual or temporary delete, and returns whether there was one.
-    pub fn remove_deletes(&mut self) -> bool {
-        self.base.take_if(|base| base.value.is_none()).is_some()
-            | self.temporary.take_if(|value| value.is_none()).is_some()
+    /// Ends a manual or temporary delete.
+    pub fn remove_deletes(&mut self) {
+        self.base.take_if(|base| base.value.is_none());
+        self.temporary.take_if(|value| value.is_none());
     }
 
     /// Ends the statements that are not manual.
@@ -134,42 +144,66 @@ impl Statements {
     }
 }
 
+/// The start of an entry's metadata value. It exists only if the entry's expression is known.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Header<'a> {
+    /// Empty if the entry came as a bare hash.
+    pub expression: &'a str,
+    /// In Unix seconds. `None` if the entry has not been listed, or already was when it got its expression.
+    pub first_listed: Option<u64>,
+    /// As of the stored value. They spare a scan the table and the other parts.
+    flags: u8,
+}
+
+impl<'a> Header<'a> {
+    pub fn new(expression: &'a str) -> Self {
+        Self { expression: &expression[..expression.floor_char_boundary(MAX_EXPRESSION_SIZE)], ..Self::default() }
+    }
+
+    /// Returns the header of the metadata `value` of an entry, and its other parts.
+    pub fn split_value(value: &'a [u8]) -> Result<(Self, &'a [u8]), SourceError> {
+        Ok(match *value {
+            [HEADER_FLAG, 0, ..] => (Self::default(), postcard::take_from_bytes::<Vec<[u8; 5]>>(&value[2..])?.1),
+            [flags, 0, ..] if flags & HEADER_FLAG != 0 => {
+                let ((first_listed, expression), other_parts) = postcard::take_from_bytes(&value[2..])?;
+                (Self { expression, first_listed, flags }, other_parts)
+            }
+            _ => (Self::default(), value),
+        })
+    }
+
+    /// Returns whether the table lists the entry and its expression is known.
+    pub fn is_searchable(&self) -> bool {
+        self.flags & LISTED_FLAG != 0
+    }
+
+    /// Returns `false` only if the entry has no [`Override::Temporary`].
+    pub fn may_have_temporary(&self) -> bool {
+        self.flags & TEMPORARY_FLAG != 0 || self.flags & EXPRESSION_FLAG == 0
+    }
+}
+
 /// The state of one hash.
 ///
-/// Its metadata value has the listings and the [`Override`], then the IDs of the feeds whose detail is that of the
-/// record, then the [`Statements`], and then `is_delete_retained`. Trailing parts are omitted if they follow from the
-/// table, so the usual entry without a feed has none. [`TAGS_MARKER`] and any `parent_tags` precede these parts.
+/// Its metadata value has any [`Header`], the listings and the [`Override`], then the IDs of the feeds whose detail is
+/// that of the record, then the [`Statements`], and then `is_delete_retained`. Trailing parts are omitted if they follow
+/// from the table, so the usual entry without a feed has only its header.
 #[derive(Default)]
 pub(crate) struct Entry<'a> {
+    pub header: Header<'a>,
     pub listings: Vec<Listing<'a>>,
     pub statements: Statements,
-    /// Stored while a statement has a record. The entries of feeds are searched in their files.
-    pub parent_tags: ParentTags,
 }
 
-/// Returns the tags in the metadata `value` of an entry, and its other parts.
-pub(crate) fn split_value(value: &[u8]) -> Result<(ParentTags, &[u8]), SourceError> {
-    let tagged_value = value.strip_prefix(TAGS_MARKER);
-    Ok(tagged_value.map(postcard::take_from_bytes).transpose()?.unwrap_or((ParentTags::default(), value)))
-}
-
-/// Undoes [`split_value`].
-pub(crate) fn join_value(tags: &ParentTags, other_parts: Vec<u8>) -> Vec<u8> {
-    if tags.is_empty() {
-        return other_parts;
-    }
-    [TAGS_MARKER, &postcard::to_stdvec(tags).expect("a Vec has no size limit"), &other_parts].concat()
-}
-
-/// Returns whether the metadata `value` of `key` is that of an entry, and has more than tags.
+/// Returns whether the metadata `value` of `key` is that of an entry, and has more than a header.
 pub(crate) fn has_entry_state(&(key, value): &(&Hash, &[u8])) -> bool {
-    !is_reserved_key(key) && !split_value(value).is_ok_and(|(_, other_parts)| other_parts.is_empty())
+    !is_reserved_key(key) && !Header::split_value(value).is_ok_and(|(_, other_parts)| other_parts.is_empty())
 }
 
 impl<'a> Entry<'a> {
     /// Returns the listings in `value`, in which long details may be empty.
     pub fn decode_listings(value: &'a [u8]) -> Result<Vec<Listing<'a>>, SourceError> {
-        Ok(take_part(&mut split_value(value)?.1)?.unwrap_or_default())
+        Ok(take_part(&mut Header::split_value(value)?.1)?.unwrap_or_default())
     }
 
     /// `default_origin` is that of a record with neither a feed nor an override.
@@ -178,7 +212,7 @@ impl<'a> Entry<'a> {
         default_origin: Origin,
         get_record: impl FnOnce() -> Option<Record>,
     ) -> Result<Self, SourceError> {
-        let (parent_tags, mut value) = split_value(value)?;
+        let (header, mut value) = Header::split_value(value)?;
         let (mut listings, kind): (Vec<Listing<'_>>, Option<Override>) = take_part(&mut value)?.unwrap_or_default();
         let feed_ids: Vec<u32> = take_part(&mut value)?.unwrap_or_default();
         let record = (listings.is_empty() || kind.is_some() || !feed_ids.is_empty()).then(get_record).flatten();
@@ -190,15 +224,29 @@ impl<'a> Entry<'a> {
         let mut statements = take_part(&mut value)?
             .unwrap_or_else(|| Statements::infer(kind, listings.is_empty().then_some(default_origin), record.as_ref()));
         statements.is_delete_retained = take_part(&mut value)?.unwrap_or_default();
-        Ok(Self { listings, statements, parent_tags })
+        Ok(Self { header, listings, statements })
     }
 
     /// Returns the value for a table in which the entry has `record`.
-    pub fn encode(mut self, default_origin: Origin, record: Option<&Record>) -> Vec<u8> {
-        let has_base_record = self.statements.base.as_ref().is_some_and(|base| base.value.is_some());
-        let tags = std::mem::take(&mut self.parent_tags);
-        let tags = if has_base_record || self.statements.has_record() { tags } else { ParentTags::default() };
-        join_value(&tags, self.encode_state(default_origin, record))
+    pub fn encode(self, default_origin: Origin, record: Option<&Record>) -> Vec<u8> {
+        let Header { expression, first_listed, .. } = self.header;
+        let flags = HEADER_FLAG
+            | EXPRESSION_FLAG
+            | if record.is_some() { LISTED_FLAG } else { 0 }
+            | if self.statements.temporary.is_some() { TEMPORARY_FLAG } else { 0 };
+        let state = self.encode_state(default_origin, record);
+        if expression.is_empty() || (state.is_empty() && record.is_none()) {
+            return state;
+        }
+        let mut value = postcard::to_stdvec(&(flags, 0u8, first_listed, expression)).expect("a Vec has no size limit");
+        value.extend(state);
+        value
+    }
+
+    /// Returns the sources that have a record for the entry, apart from a rollback.
+    pub fn list_source_ids(&self) -> impl Iterator<Item = SourceId> {
+        let base = self.statements.base.iter().filter(|base| base.value.is_some()).map(|_| SourceId::Publication);
+        self.listings.iter().map(|listing| SourceId::Feed(listing.feed_id)).chain(base)
     }
 
     fn encode_state(self, default_origin: Origin, record: Option<&Record>) -> Vec<u8> {
@@ -241,12 +289,11 @@ impl<'a> Entry<'a> {
 
     /// Returns the record that the entry's sources give it. Ends a temporary override with which the others agree.
     pub fn derive_record(&mut self, hash: &Hash) -> Option<Record> {
-        let create_record = |threat_type, detail: &str| {
-            Record::new(*hash, threat_type, detail).expect("the detail comes from a record")
-        };
-        let convert_value = |value: &RecordValue| create_record(value.threat_type, &value.detail);
+        let convert_value = |value: &RecordValue| value.to_record(hash);
         let best = self.listings.iter().max_by_key(|listing| get_specificity(listing.threat_type, &listing.detail));
-        let from_feeds = best.map(|listing| create_record(listing.threat_type, &listing.detail));
+        let from_feeds = best.map(|listing| {
+            Record::new(*hash, listing.threat_type, &listing.detail).expect("the detail comes from a record")
+        });
         let record = match self.statements.base.as_ref().map(|base| &base.value) {
             // A bare URL states only that the entry is listed.
             Some(Some(value)) if value.threat_type == ThreatType::Other && value.detail.is_empty() => from_feeds

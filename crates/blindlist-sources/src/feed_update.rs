@@ -1,17 +1,21 @@
 //! New contents of feeds.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use blindlist_table::{Change, METADATA_SHARD_COUNT, ThreatType, get_metadata_shard_index};
+use blindlist_table::{METADATA_SHARD_COUNT, get_metadata_shard_index};
+use blindlist_url::hash_expression;
 use rayon::prelude::*;
 
-use crate::catalog::FeedState;
+use crate::catalog::{AppliedFile, Catalog, FeedState, ImportStamp, PublishedSettings, SourceId};
+use crate::contents::StatedEntry;
 use crate::entry::{Entry, Listing, has_entry_state};
 use crate::feed_guard::{FeedDifference, Verdict};
-use crate::history::MAX_HELD_ADDITIONS;
+use crate::guard::{SizeChange, list_unterminated_hashes};
 use crate::rewrite::{Effect, Item, Scope};
-use crate::state::get_upsert;
-use crate::{Hash, ParsedFile, SizeOverrides, SourceError, Sources, Update};
+use crate::{Contents, Hash, ParsedFile, SizeOverrides, SourceError, Sources, Update};
+
+const ROLLBACK_FAULT: &str =
+    "rolled back: it has the entries of an earlier version, and its files are ignored until `feeds accept` is run";
 
 /// What happens to one feed.
 #[derive(Clone, Debug)]
@@ -22,25 +26,16 @@ pub enum FeedAction {
     Accept(ParsedFile),
     /// As `Accept`, for a file that was published without feed state: an entry that the table lacks was removed since.
     Adopt(ParsedFile),
-    /// The file has the entries of the last imported one, of which nothing is held.
-    Touch(ParsedFile),
+    /// The feed gets the contents of an earlier version, and keeps them until a file is accepted.
+    Restore,
     /// The feed and its entries are removed.
     Remove,
-}
-
-impl FeedAction {
-    fn get_file(&self) -> Option<&ParsedFile> {
-        match self {
-            Self::Import(file) | Self::Accept(file) | Self::Adopt(file) | Self::Touch(file) => Some(file),
-            Self::Remove => None,
-        }
-    }
 }
 
 /// Why a feed of a batch is left out. `Display` gives its fault.
 #[derive(Debug, thiserror::Error)]
 pub enum FeedRefusal {
-    /// Its file or its settings are an old copy.
+    /// Its file is an old copy.
     #[error("outdated: {0}; update it or run `feeds accept`")]
     Outdated(&'static str),
     /// It would exceed a limit of the list.
@@ -48,106 +43,188 @@ pub enum FeedRefusal {
     Limit(SourceError),
 }
 
-/// A record of one feed, in a fifth of the size of a [`Record`](blindlist_table::Record).
+/// A record of one feed.
 struct FeedRecord {
-    hash: Hash,
+    entry: StatedEntry,
     /// Into [`FeedBatch::feeds`].
     feed_index: u32,
-    threat_type: ThreatType,
-    detail: Box<str>,
 }
 
 impl FeedRecord {
-    fn to_listing(&self, feed_id: u32) -> Listing<'_> {
-        Listing { feed_id, threat_type: self.threat_type, detail: (&*self.detail).into() }
+    fn to_listing(&self, feed_id: u32) -> Option<Listing<'_>> {
+        let value = self.entry.value.as_ref()?;
+        Some(Listing { feed_id, threat_type: value.threat_type, detail: (&*value.detail).into() })
     }
 }
 
 impl Item for FeedRecord {
     fn get_hash(&self) -> Hash {
-        self.hash
+        self.entry.hash
+    }
+
+    fn get_expression(&self) -> &str {
+        &self.entry.expression
     }
 }
 
-/// The changed feeds of one version.
+struct ChangedFeed {
+    name: String,
+    action: FeedAction,
+    entry_count: u64,
+    exceptions: BTreeSet<String>,
+}
+
+/// The changed feeds and settings of one version.
 #[derive(Default)]
 pub struct FeedBatch {
-    feeds: Vec<(String, FeedAction)>,
+    feeds: Vec<ChangedFeed>,
     /// Sorted by hash, and then by feed.
     records: Vec<FeedRecord>,
+    pub(crate) settings: Option<PublishedSettings>,
 }
 
 impl FeedBatch {
-    /// Returns whether no feed has been added.
+    /// Returns whether the batch changes nothing.
     pub fn is_empty(&self) -> bool {
-        self.feeds.is_empty()
+        self.feeds.is_empty() && self.settings.is_none()
     }
 
-    /// Adds the feed `name` once, with the upserts of its file. They are empty for `Touch` and `Remove`.
-    pub fn add_feed(&mut self, name: String, action: FeedAction, changes: &[Change]) {
-        let feed_index = self.feeds.len() as u32;
-        self.feeds.push((name, action));
-        self.records.par_extend(changes.par_iter().filter_map(get_upsert).map(|record| FeedRecord {
-            hash: record.hash(),
-            feed_index,
-            threat_type: record.threat_type().expect("sources hold no exceptions"),
-            detail: record.detail().into(),
-        }));
+    /// Adds the feed `name` once. Its `contents` have no deletes, and are empty for `Remove`.
+    pub fn add_feed(&mut self, name: String, mut action: FeedAction, contents: Contents) {
+        let (feed_index, entry_count) = (self.feeds.len() as u32, contents.entries.len() as u64);
+        if let FeedAction::Import(file) | FeedAction::Accept(file) | FeedAction::Adopt(file) = &mut action {
+            (file.content_digest, file.entry_count) = (contents.compute_digest(), entry_count);
+        }
+        self.feeds.push(ChangedFeed { name, action, entry_count, exceptions: contents.exceptions });
+        self.records.par_extend(contents.entries.into_par_iter().map(|entry| FeedRecord { entry, feed_index }));
         // A stable sort merges the two sorted runs in linear time.
-        self.records.par_sort_by(|left, right| left.hash.cmp(&right.hash));
+        self.records.par_sort_by(|left, right| left.entry.hash.cmp(&right.entry.hash));
     }
 
-    fn find_record(&self, feed_index: u32, hash: Option<Hash>) -> Option<&FeedRecord> {
-        let index = self.records.binary_search_by_key(&(hash?, feed_index), |record| (record.hash, record.feed_index));
+    fn find_record(&self, feed_index: u32, hash: Hash) -> Option<&FeedRecord> {
+        let index =
+            self.records.binary_search_by_key(&(hash, feed_index), |record| (record.entry.hash, record.feed_index));
         index.ok().map(|index| &self.records[index])
     }
 }
 
+/// A feed of a batch that is not outdated.
+#[derive(Clone, Copy)]
+struct Candidate {
+    feed_index: u32,
+    difference: FeedDifference,
+    /// Whether the feed has exactly the entries of its file already.
+    is_unchanged: bool,
+}
+
 /// How the records of one feed of a batch apply to the entries.
-struct FeedEdit {
+struct FeedEdit<'a> {
     feed_index: u32,
     feed_id: u32,
-    verdict: Verdict,
+    may_remove: bool,
+    /// The hashes of an unterminated line that is held.
+    held_hashes: &'a [Hash],
     is_adoption: bool,
+}
+
+impl Catalog {
+    /// Returns the state of the feed `name` if it were added now.
+    fn create_feed(&self, name: &str) -> FeedState {
+        let stamp = self.removed_feeds.get(name).copied().unwrap_or_default();
+        FeedState {
+            id: self.feeds.values().map(|feed| feed.id + 1).max().unwrap_or(0),
+            stamp,
+            applied: AppliedFile { modification_time: stamp.modification_time, ..AppliedFile::default() },
+            ..FeedState::default()
+        }
+    }
+
+    /// Records the action of `changed`, and returns its effect on the entries.
+    fn update_feed<'a>(
+        &mut self,
+        changed: &'a ChangedFeed,
+        candidate: Candidate,
+        unix_seconds: u64,
+    ) -> Option<FeedEdit<'a>> {
+        let new_feed = self.create_feed(&changed.name);
+        self.removed_feeds.remove(&changed.name);
+        let (feed, mut held_hashes) = (self.feeds.entry(changed.name.clone()).or_insert(new_feed), &[][..]);
+        let mut verdict = Verdict::Apply;
+        match &changed.action {
+            FeedAction::Import(_) if feed.is_rolled_back => verdict = Verdict::Ignore,
+            FeedAction::Import(file) => {
+                verdict = feed.guard_file(file, candidate.difference, unix_seconds);
+                if verdict == Verdict::AddLines {
+                    held_hashes = list_unterminated_hashes(&file.ending);
+                }
+            }
+            FeedAction::Accept(file) | FeedAction::Adopt(file) => feed.accept_file(file, unix_seconds),
+            FeedAction::Restore => {
+                (feed.is_rolled_back, feed.hold) = (true, Some(ROLLBACK_FAULT.to_owned()));
+                feed.entry_count = changed.entry_count;
+            }
+            FeedAction::Remove => {}
+        }
+        if verdict == Verdict::Ignore || candidate.is_unchanged {
+            return None;
+        }
+        let (feed_id, may_remove) = (feed.id, verdict == Verdict::Apply);
+        self.edit_exceptions(SourceId::Feed(feed_id), |exceptions| {
+            exceptions.retain(|_| !may_remove);
+            let is_whole = |expression: &&String| !held_hashes.contains(&hash_expression(expression));
+            exceptions.extend(changed.exceptions.iter().filter(is_whole).cloned());
+        });
+        let is_adoption = matches!(changed.action, FeedAction::Adopt(_));
+        Some(FeedEdit { feed_index: candidate.feed_index, feed_id, may_remove, held_hashes, is_adoption })
+    }
 }
 
 impl Sources<'_> {
     /// Applies `batch`. Also returns the feeds that are left out.
     pub fn update_feeds(&self, batch: &FeedBatch) -> Result<(Update, BTreeMap<String, FeedRefusal>), SourceError> {
         let (mut refusals, mut candidates) = (BTreeMap::new(), Vec::new());
-        for (feed_index, (name, action)) in (0..).zip(&batch.feeds) {
-            let removed = self.catalog.removed_feeds.get(name);
-            let new_feed = FeedState::new(u32::MAX, removed.cloned().unwrap_or_default());
-            let feed = self.catalog.feeds.get(name).unwrap_or(&new_feed);
-            let difference = match action {
-                FeedAction::Import(file) => self.compare_file(batch, feed_index, feed, file),
-                _ => FeedDifference::default(),
-            };
-            if let FeedAction::Import(file) | FeedAction::Touch(file) = action
-                && let Some(cause) = feed.find_outdated_cause(file, &difference, removed.is_some())
-            {
-                refusals.insert(name.clone(), FeedRefusal::Outdated(cause));
-            } else {
-                candidates.push((feed_index, difference));
+        let mut catalog = self.catalog.clone();
+        catalog.settings = batch.settings.as_ref().unwrap_or(&self.catalog.settings).clone();
+        for (feed_index, ChangedFeed { name, action, .. }) in (0..).zip(&batch.feeds) {
+            let mut candidate = Candidate { feed_index, difference: FeedDifference::default(), is_unchanged: false };
+            if let FeedAction::Import(file) = action {
+                let feed = self.catalog.feeds.get(name).cloned().unwrap_or_else(|| self.catalog.create_feed(name));
+                candidate.is_unchanged = feed.content_digest == file.content_digest
+                    && feed.hold.is_none()
+                    && feed.next_import_time.is_none();
+                candidate.difference = if candidate.is_unchanged {
+                    FeedDifference { shared_count: file.entry_count, ..FeedDifference::default() }
+                } else {
+                    self.compare_file(batch, feed_index, &feed, file)?
+                };
+                if let Some(cause) = feed.find_outdated_cause(file, candidate.difference, self.unix_seconds) {
+                    refusals.insert(name.clone(), FeedRefusal::Outdated(cause));
+                    if !catalog.feeds.contains_key(name) {
+                        // The refusal outlasts the time in which other feeds name that publisher.
+                        let stamp = ImportStamp { publisher_id: file.predecessor_id, ..ImportStamp::default() };
+                        catalog.removed_feeds.entry(name.clone()).or_insert(stamp);
+                    }
+                    continue;
+                }
             }
+            candidates.push(candidate);
         }
-        let mut candidates = Vec::from_iter(&candidates);
-        let update = self.rewrite_feeds(batch, &candidates)?;
+        let update = self.rewrite_feeds(catalog.clone(), batch, &candidates)?;
         if self.check_limits(&update).is_ok() {
             return Ok((update, refusals));
         }
         // The feeds that add the fewest records go first, so each is left out only if it does not fit itself.
-        candidates.sort_by_cached_key(|candidate| {
-            let counts = self.count_changes(self.rewrite_feeds(batch, &[candidate]).ok()?.changes.par_iter());
+        candidates.sort_by_cached_key(|&candidate| {
+            let counts = self.count_changes(&self.rewrite_feeds(catalog.clone(), batch, &[candidate]).ok()?.changes);
             Some(counts.added as i64 - counts.removed as i64)
         });
-        let (mut update, mut admitted) = (Update::default(), Vec::new());
+        let (mut update, mut admitted) = (self.rewrite_feeds(catalog.clone(), batch, &[])?, Vec::new());
         for candidate in candidates {
             admitted.push(candidate);
-            let next_update = self.rewrite_feeds(batch, &admitted)?;
+            let next_update = self.rewrite_feeds(catalog.clone(), batch, &admitted)?;
             if let Err(error) = self.check_limits(&next_update) {
                 admitted.pop();
-                refusals.insert(batch.feeds[candidate.0 as usize].0.clone(), FeedRefusal::Limit(error));
+                refusals.insert(batch.feeds[candidate.feed_index as usize].name.clone(), FeedRefusal::Limit(error));
             } else {
                 update = next_update;
             }
@@ -155,137 +232,76 @@ impl Sources<'_> {
         Ok((update, refusals))
     }
 
-    /// Returns how many entries of the feed `feed_id` its file has, has with another threat type, and lacks.
-    /// Also returns the first [`MAX_HELD_ADDITIONS`] hashes that only the file has.
-    fn count_listings(&self, batch: &FeedBatch, feed_index: u32, feed_id: u32) -> ([u64; 3], Vec<Hash>) {
+    /// Returns how many entries of the feed `feed_id` its file has, and lacks.
+    fn count_listings(&self, batch: &FeedBatch, feed_index: u32, feed_id: u32) -> Result<(u64, u64), SourceError> {
         let count_shard = |index| {
-            let start = batch.records.partition_point(|record| get_metadata_shard_index(&record.hash) < index);
-            let records =
-                batch.records[start..].iter().take_while(|record| get_metadata_shard_index(&record.hash) == index);
-            let mut records = records.filter(|record| record.feed_index == feed_index).peekable();
-            let [mut shared_count, mut retyped_count, mut missing_count] = [0; 3];
-            let mut added_hashes = Vec::new();
+            let start = batch.records.partition_point(|record| get_metadata_shard_index(&record.entry.hash) < index);
+            let (mut records, mut shared_count, mut missing_count) = (batch.records[start..].iter().peekable(), 0, 0);
             for (hash, value) in self.metadata.iter_shard(index).filter(has_entry_state) {
-                let listings = Entry::decode_listings(value).unwrap_or_default();
-                let Some(listing) = listings.iter().find(|listing| listing.feed_id == feed_id) else { continue };
-                while let Some(record) = records.next_if(|record| record.hash < *hash) {
-                    added_hashes.push(record.hash);
-                }
-                if let Some(record) = records.next_if(|record| record.hash == *hash) {
-                    shared_count += 1;
-                    retyped_count += u64::from(record.threat_type != listing.threat_type);
-                } else {
-                    missing_count += 1;
+                if Entry::decode_listings(value)?.iter().any(|listing| listing.feed_id == feed_id) {
+                    let get_key = |record: &FeedRecord| (record.entry.hash, record.feed_index);
+                    while records.next_if(|record| get_key(record) < (*hash, feed_index)).is_some() {}
+                    let is_shared = records.next_if(|record| get_key(record) == (*hash, feed_index)).is_some();
+                    *if is_shared { &mut shared_count } else { &mut missing_count } += 1;
                 }
             }
-            added_hashes.extend(records.map(|record| record.hash));
-            ([shared_count, retyped_count, missing_count], added_hashes)
+            Ok((shared_count, missing_count))
         };
-        (0..METADATA_SHARD_COUNT).into_par_iter().map(count_shard).reduce(Default::default, |left, right| {
-            let added_hashes = left.1.into_iter().chain(right.1).take(MAX_HELD_ADDITIONS).collect();
-            (std::array::from_fn(|index| left.0[index] + right.0[index]), added_hashes)
+        let counts = (0..METADATA_SHARD_COUNT).into_par_iter().map(count_shard);
+        counts.try_reduce(Default::default, |left, right| Ok((left.0 + right.0, left.1 + right.1)))
+    }
+
+    fn compare_file(
+        &self,
+        batch: &FeedBatch,
+        feed_index: u32,
+        feed: &FeedState,
+        file: &ParsedFile,
+    ) -> Result<FeedDifference, SourceError> {
+        let known_exceptions = || self.catalog.exceptions.get(&SourceId::Feed(feed.id)).into_iter().flatten();
+        let is_known =
+            |hash: &Hash| match batch.find_record(feed_index, *hash).and_then(|record| record.to_listing(feed.id)) {
+                Some(listing) => self.find_entry(hash).is_ok_and(|entry| entry.listings.contains(&listing)),
+                None => known_exceptions().any(|expression| hash_expression(expression) == *hash),
+            };
+        let exceptions = &batch.feeds[feed_index as usize].exceptions;
+        let (shared_count, missing_count) = self.count_listings(batch, feed_index, feed.id)?;
+        Ok(FeedDifference {
+            shared_count,
+            missing_count: missing_count
+                + known_exceptions().filter(|known| !exceptions.contains(*known)).count() as u64,
+            has_last_entry: feed.applied.last_entry.is_some_and(|hash| batch.find_record(feed_index, hash).is_some()),
+            is_last_line_new: !list_unterminated_hashes(&file.ending).iter().all(is_known),
         })
     }
 
-    fn compare_file(&self, batch: &FeedBatch, feed_index: u32, feed: &FeedState, file: &ParsedFile) -> FeedDifference {
-        let is_new = |record: &FeedRecord| {
-            let listed = self.get_record(&record.hash);
-            listed.is_none_or(|listed| {
-                (listed.threat_type(), listed.detail()) != (Some(record.threat_type), &record.detail)
-            }) && !self.find_entry(&record.hash).is_ok_and(|entry| entry.listings.contains(&record.to_listing(feed.id)))
-        };
-        let line_hash = file.ending.get_exclusive_hash();
-        let has_entry = |hash| batch.find_record(feed_index, hash).is_some();
-        let is_known = |hash: Hash| {
-            self.find_entry(&hash).is_ok_and(|entry| entry.listings.iter().any(|listing| listing.feed_id == feed.id))
-        };
-        let ([shared_count, retyped_count, missing_count], mut added_hashes) =
-            self.count_listings(batch, feed_index, feed.id);
-        added_hashes.retain(|hash| Some(*hash) != line_hash);
-        let added_count = file.version.entry_count - shared_count;
-        FeedDifference {
-            adds_entries: added_count > u64::from(has_entry(line_hash) && !line_hash.is_some_and(is_known)),
-            shared_count,
-            missing_count,
-            changed_count: added_count + retyped_count,
-            added_hashes,
-            lacks_held_addition: !feed.history.held_additions.iter().all(|hash| has_entry(Some(*hash))),
-            restored_last_entries: feed
-                .recent_files
-                .iter()
-                .flat_map(|recent| recent.removed_last_entries.iter().copied().filter(|hash| has_entry(Some(*hash))))
-                .collect(),
-            missing_last_entries: feed
-                .history
-                .last_entries
-                .iter()
-                .copied()
-                .filter(|hash| !has_entry(Some(*hash)))
-                .collect(),
-            has_previous_last_entry: has_entry(feed.ending.last_entry),
-            has_previous_end: feed.history.last_entries.iter().any(|hash| has_entry(Some(*hash))),
-            has_held_last_entry: has_entry(feed.history.held_file.and_then(|held| held.last_entry)),
-            is_last_entry_known: file.last_entry.is_some_and(is_known)
-                && feed
-                    .history
-                    .held_file
-                    .is_none_or(|held| held.last_entry != file.last_entry || held.was_last_entry_known),
-            is_last_line_new: batch.find_record(feed_index, line_hash).is_some_and(is_new),
-        }
-    }
-
-    /// Applies the feeds of `batch` whose indices are in `selection`.
-    fn rewrite_feeds(&self, batch: &FeedBatch, selection: &[&(u32, FeedDifference)]) -> Result<Update, SourceError> {
-        let (mut catalog, mut edits, mut removed_names) = (self.catalog.clone(), Vec::new(), Vec::new());
-        for &&(feed_index, ref difference) in selection {
-            let (name, action) = &batch.feeds[feed_index as usize];
-            let next_id = catalog.feeds.values().map(|feed| feed.id + 1).max().unwrap_or(0);
-            let history = catalog.removed_feeds.remove(name).unwrap_or_default();
-            let feed = catalog.feeds.entry(name.clone()).or_insert_with(|| FeedState::new(next_id, history));
-            let has_other_settings = action.get_file().is_some_and(|file| feed.history.has_other_settings(file));
-            if let Some(file) = action.get_file() {
-                feed.history.record_settings(file);
-                feed.convert_earlier_flags(file);
-            }
-            let mut verdict = Verdict::ACCEPTED;
-            match action {
-                FeedAction::Import(file) => {
-                    verdict = feed.guard_file(file, difference, has_other_settings);
-                }
-                FeedAction::Accept(file) | FeedAction::Adopt(file) => {
-                    feed.recent_files.clear();
-                    feed.accept_file(file);
-                }
-                FeedAction::Remove => removed_names.push(name),
-                FeedAction::Touch(file) => {
-                    if file.ending.last_line.is_some() {
-                        feed.record_recent_file(file, Vec::new());
-                    } else if file.version.modification_time != feed.file.modification_time {
-                        // A second download with the same entries and a line terminator confirms the feed's end.
-                        feed.recent_files.clear();
-                    }
-                    (feed.file, feed.ending.last_entry) = (file.version.clone(), file.last_entry);
-                    let had_end_marker = feed.history.has_end_marker;
-                    feed.history.record_accepted_file(file);
-                    feed.history.has_end_marker |= had_end_marker;
-                    continue;
-                }
-            }
-            let is_adoption = matches!(action, FeedAction::Adopt(_));
-            edits.extend(verdict.may_add.then_some(FeedEdit { feed_index, feed_id: feed.id, verdict, is_adoption }));
-        }
+    /// Applies the feeds of `batch` that are in `selection` to `catalog` and the entries.
+    fn rewrite_feeds(
+        &self,
+        mut catalog: Catalog,
+        batch: &FeedBatch,
+        selection: &[Candidate],
+    ) -> Result<Update, SourceError> {
+        let get_feed = |candidate: &Candidate| &batch.feeds[candidate.feed_index as usize];
+        let edits = selection
+            .iter()
+            .filter_map(|candidate| catalog.update_feed(get_feed(candidate), *candidate, self.unix_seconds));
+        let edits: Vec<_> = edits.collect();
         // Last, so that no new feed of this batch reuses the ID.
-        for name in removed_names {
-            catalog.removed_feeds.extend(catalog.feeds.remove_entry(name).map(|(name, feed)| (name, feed.history)));
+        for changed in selection.iter().map(get_feed).filter(|changed| matches!(changed.action, FeedAction::Remove)) {
+            catalog
+                .removed_feeds
+                .extend(catalog.feeds.remove_entry(&changed.name).map(|(name, feed)| (name, feed.stamp)));
         }
-        let scope = if edits.is_empty() { Scope::Items } else { Scope::AllEntries };
-        self.rewrite_entries(&catalog, &batch.records, scope, |hash, records, entry| {
+        let (records, scope) =
+            if edits.is_empty() { (&[][..], Scope::Items) } else { (&batch.records[..], Scope::AllEntries) };
+        let mut rewrite = self.start_rewrite(&catalog, records, scope, |hash, records, entry| {
             let mut is_changed = false;
-            for edit in edits.iter().filter(|edit| edit.verdict.held_hash != Some(*hash)) {
+            for edit in edits.iter().filter(|edit| !edit.held_hashes.contains(hash)) {
                 let record = records.iter().find(|record| record.feed_index == edit.feed_index);
                 let listing_count = entry.listings.len();
-                is_changed |= (record.is_some() || edit.verdict.may_remove)
-                    && entry.set_listing(edit.feed_id, record.map(|record| record.to_listing(edit.feed_id)));
+                is_changed |= (record.is_some() || edit.may_remove)
+                    && entry.set_listing(edit.feed_id, record.and_then(|record| record.to_listing(edit.feed_id)));
                 let is_new_report = entry.listings.len() > listing_count;
                 if is_new_report && edit.is_adoption && !self.is_listed(hash) {
                     entry.statements.temporary = Some(None);
@@ -297,15 +313,19 @@ impl Sources<'_> {
             // A restored record yields to every later statement of a feed, also to a withdrawal.
             entry.statements.temporary.take_if(|value| is_changed && value.is_some());
             if is_changed { Effect::Changed } else { Effect::Unchanged }
-        })
+        })?;
+        if rewrite.deferred_expression_count > 0 {
+            let edited_feeds =
+                rewrite.catalog.feeds.values_mut().filter(|feed| edits.iter().any(|edit| edit.feed_id == feed.id));
+            edited_feeds.for_each(|feed| feed.next_import_time = Some(0));
+        }
+        self.finish_rewrite(rewrite)
     }
 
     /// Ends every temporary override. Removes the unattributed records, unless no feed remains to replace them.
     pub fn reset_to_feeds(&self, overrides: SizeOverrides) -> Result<Update, SourceError> {
-        if !self.catalog.has_had_feeds() {
-            return Err(SourceError::NoFeeds);
-        }
-        let update = self.rewrite_entries(&self.catalog, &self.list_hashes(), Scope::AllEntries, |_, _, entry| {
+        let catalog = Catalog { exception_overrides: BTreeMap::new(), ..self.catalog.clone() };
+        let update = self.rewrite_entries(&catalog, &self.list_hashes(), Scope::AllEntries, |_, _, entry| {
             if self.catalog.feeds.is_empty() {
                 entry.statements.temporary = None;
             } else {
@@ -313,7 +333,13 @@ impl Sources<'_> {
             }
             Effect::Changed
         })?;
-        self.guard_size(&update.changes, overrides)?;
+        let (counts, previous_count) = (self.count_changes(&update.changes), self.record_count);
+        SizeChange {
+            previous_count,
+            entry_count: previous_count + counts.added - counts.removed,
+            ..SizeChange::default()
+        }
+        .check_replacement(overrides)?;
         Ok(update)
     }
 }

@@ -7,22 +7,22 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use blindlist_runtime::lock;
-use blindlist_url::{CanonicalUrl, hash_expression};
 use serde::{Deserialize, Serialize};
 
-use crate::catalog::FeedState;
-use crate::feed_files::{FeedFile, may_be_temporary};
+use crate::catalog::{Catalog, FeedState, PublishedSettings};
+use crate::feed_files::{DirectoryListing, FeedFile, may_be_temporary};
+use crate::feed_settings::{SETTINGS_FILE_NAME, WatchedSettings, normalize_settings, parse_settings};
 use crate::{
-    EditContext, Failure, FeedAction, FeedBatch, FeedDigests, FeedDirectory, FeedRefusal, HeldEntry, ListEditor,
-    PublishReport, SizeOverrides, parse_argument,
+    Contents, EditContext, Failure, FeedAction, FeedBatch, FeedDirectory, FeedRefusal, HeldEntry, ListEditor,
+    PublishReport, SizeOverrides,
 };
 
 /// The name under which [`FeedsReport::feeds`] has the feed directory itself.
 pub const FEED_DIRECTORY_NAME: &str = ".";
 
-const MAX_NARROWER_ENTRIES: usize = 20;
-/// How often `allow` polls and searches the feeds before it fails for a file that is not imported.
-const MAX_SEARCH_ATTEMPTS: usize = 3;
+const OVERRIDE_FAULT_NAME: &str = "overridden";
+const MISSING_SETTINGS_FAULT: &str =
+    "missing: the published settings apply until the file returns or `feeds accept feeds.toml` removes them";
 const MISSING_FAULT: &str = "missing: its entries stay until the file returns or `feeds accept` removes them";
 const TEMPORARY_FAULT: &str = "refused: its name is like that of a temporary file; if it is a feed, run `feeds accept`";
 
@@ -33,9 +33,15 @@ pub struct FeedReport {
     pub entry_count: u64,
     /// Why the list does not follow the feed's file. It starts with the name of the fault and a colon.
     pub fault: Option<String>,
-    /// Why the file, although it is applied, may be damaged or old.
+    /// Its entries that a rollback or a replacement overrides.
     #[serde(default)]
-    pub notice: Option<String>,
+    pub overridden_count: u64,
+    /// The columns that the last import has used and ignored.
+    #[serde(default)]
+    pub columns: Option<String>,
+    /// When the entries of its file last changed, in Unix seconds.
+    #[serde(default)]
+    pub change_time: Option<u64>,
 }
 
 /// The part of a publisher's status that concerns its feeds.
@@ -57,19 +63,35 @@ impl FeedsReport {
 /// The text of each feed's fault, by name.
 type Faults = BTreeMap<String, String>;
 
-/// The result of one search of the feeds' files.
-#[derive(Default)]
-struct FeedSearch {
-    listed: Vec<String>,
-    /// A feed whose entries come from another file than the searched one.
-    changed_feed: Option<String>,
-}
-
 /// What this process has learned from the files.
 #[derive(Default)]
-struct FileHistory {
-    /// The last file of each feed that is not worth parsing again, and its fault.
-    rejections: BTreeMap<String, (FeedFile, String)>,
+struct LocalState {
+    /// The files at its first reading of the directory.
+    initial_files: Option<Vec<FeedFile>>,
+    /// The fingerprint of the last file of each feed that is not worth parsing again, and its fault.
+    rejections: BTreeMap<String, (String, String)>,
+}
+
+/// The directory and the saved version at one time.
+struct Snapshot {
+    listing: DirectoryListing,
+    listing_time: Instant,
+    catalog: Catalog,
+    max_records: u64,
+    unix_seconds: u64,
+}
+
+/// The settings that apply to the files of a [`Snapshot`].
+struct SettingsChoice {
+    feeds: BTreeMap<String, io::Result<WatchedSettings>>,
+    /// Present if they must be published.
+    update: Option<PublishedSettings>,
+    /// Why they are not those of the directory.
+    fault: Option<String>,
+}
+
+fn create_directory_failure(error: io::Error) -> Failure {
+    Failure::Refused(format!("feed_directory: {error}"))
 }
 
 /// Publishes the files of a [`FeedDirectory`].
@@ -77,7 +99,7 @@ pub struct FeedWatcher {
     directory: FeedDirectory,
     editor: ListEditor,
     /// Locked from reading the state of the feeds until it is changed.
-    history: Mutex<FileHistory>,
+    local_state: Mutex<LocalState>,
     /// The faults of the last poll that the saved version does not show.
     file_faults: Mutex<Faults>,
     /// Whether `file_faults` comes from a reading of the directory.
@@ -93,7 +115,7 @@ impl FeedWatcher {
         Self {
             directory,
             editor,
-            history: Mutex::default(),
+            local_state: Mutex::default(),
             file_faults: Mutex::default(),
             has_polled: false.into(),
             report,
@@ -119,40 +141,100 @@ impl FeedWatcher {
         }
     }
 
-    /// Polls the directory, and returns what the feeds list afterwards.
-    pub fn poll_feed_digests(&self) -> Result<FeedDigests, Failure> {
-        self.poll_directory();
-        self.editor.query_list(|sources| sources.compute_feed_digests())
+    fn take_snapshot(&self, local: &mut LocalState) -> Result<Snapshot, Failure> {
+        if local.initial_files.is_none() {
+            // Before the query, which waits for the leadership.
+            let DirectoryListing { files, settings } = self.directory.list_files().map_err(create_directory_failure)?;
+            local.initial_files = Some(files.into_values().flatten().chain(settings.map(|(file, _)| file)).collect());
+        }
+        let (catalog, max_records, unix_seconds) = self
+            .editor
+            .query_list(|sources| Ok((sources.catalog.clone(), sources.get_max_records(), sources.unix_seconds)))?;
+        let listing = self.directory.list_files().map_err(create_directory_failure)?;
+        Ok(Snapshot { listing, listing_time: Instant::now(), catalog, max_records, unix_seconds })
+    }
+
+    /// Returns the other publisher that has imported `name` last, if `file` is unchanged since this process started. For
+    /// a new name, that is the publisher of any feed.
+    fn find_predecessor(&self, local: &LocalState, catalog: &Catalog, name: &str, file: &FeedFile) -> Option<u64> {
+        local.initial_files.iter().flatten().find(|initial| *initial == file)?;
+        let settings_stamp =
+            Some(catalog.settings.stamp).filter(|stamp| name == SETTINGS_FILE_NAME && stamp.publisher_id.is_some());
+        let feed_stamp = catalog.feeds.get(name).map(|feed| feed.stamp).or(catalog.removed_feeds.get(name).copied());
+        match settings_stamp.or(feed_stamp) {
+            Some(stamp) => self.directory.get_other_publisher(&stamp),
+            None => catalog.feeds.values().find_map(|feed| self.directory.get_other_publisher(&feed.stamp)),
+        }
+    }
+
+    /// Returns the settings of the directory, unless the rules for files keep the published ones. `is_accepted` lifts
+    /// those rules.
+    fn choose_settings(
+        &self,
+        local: &LocalState,
+        snapshot: &Snapshot,
+        is_accepted: bool,
+    ) -> io::Result<SettingsChoice> {
+        let (published, unix_seconds) = (&snapshot.catalog.settings, snapshot.unix_seconds);
+        let (mut settings, mut fault) = (published.clone(), None);
+        if is_accepted {
+            settings = PublishedSettings::default();
+        }
+        if let Some((file, text)) = &snapshot.listing.settings {
+            let text = normalize_settings(text, |name| snapshot.listing.files.contains_key(name))?;
+            let predecessor_id = self.find_predecessor(local, &snapshot.catalog, SETTINGS_FILE_NAME, file);
+            let stamp = self.directory.create_stamp(file);
+            match settings.stamp.find_outdated_cause(stamp, predecessor_id.is_some(), unix_seconds) {
+                Some(cause) if text != settings.text && !is_accepted => {
+                    fault = Some(FeedRefusal::Outdated(cause).to_string());
+                    settings.stamp.publisher_id = settings.stamp.publisher_id.or(predecessor_id);
+                }
+                _ => settings = PublishedSettings { text, stamp: settings.stamp.advance_to(stamp, unix_seconds) },
+            }
+        } else if !settings.text.is_empty() && self.directory.has_path() {
+            fault = Some(MISSING_SETTINGS_FAULT.to_owned());
+        }
+        Ok(SettingsChoice {
+            feeds: parse_settings(&settings.text)?,
+            update: (settings != *published).then_some(settings),
+            fault,
+        })
     }
 
     fn publish_changed_files(&self) -> Result<(), Failure> {
-        let mut history = lock(&self.history);
-        let feeds = self.editor.query_list(|sources| Ok(sources.catalog.feeds.clone()))?;
-        let files =
-            self.directory.list_files().map_err(|error| Failure::Refused(format!("feed_directory: {error}")))?;
-        let listing_time = Instant::now();
-        let missing_names = feeds.keys().filter(|name| !files.contains_key(*name));
-        let mut faults: Faults = missing_names.map(|name| (name.clone(), MISSING_FAULT.to_owned())).collect();
-        history.rejections.retain(|name, (rejected, _)| matches!(files.get(name), Some(Ok(file)) if file == rejected));
-        let mut batch = FeedBatch::default();
-        for (name, file) in &files {
-            let result = match file {
-                Ok(_) if !feeds.contains_key(name) && may_be_temporary(name, files.keys().chain(feeds.keys())) => {
+        let mut local = lock(&self.local_state);
+        let snapshot = self.take_snapshot(&mut local)?;
+        let (files, feeds) = (&snapshot.listing.files, &snapshot.catalog.feeds);
+        let mut settings = self.choose_settings(&local, &snapshot, false).map_err(create_directory_failure)?;
+        // A misspelled name would otherwise leave a feed without its settings, unnoticed.
+        let unknown_fault = format!("refused: {SETTINGS_FILE_NAME} names it, but it has no file");
+        let mut faults: Faults = settings.feeds.keys().map(|name| (name.clone(), unknown_fault.clone())).collect();
+        faults.extend(feeds.keys().map(|name| (name.clone(), MISSING_FAULT.to_owned())));
+        faults.retain(|name, _| !files.contains_key(name));
+        faults.extend(settings.fault.map(|fault| (SETTINGS_FILE_NAME.to_owned(), fault)));
+        local.rejections.retain(|name, _| files.contains_key(name));
+        let (mut batch, mut fingerprints) = (FeedBatch::default(), BTreeMap::new());
+        batch.settings = settings.update;
+        for (name, file) in files {
+            let result = match (file, &settings.feeds.remove(name).unwrap_or_else(|| Ok(WatchedSettings::default()))) {
+                (Ok(_), _) if !feeds.contains_key(name) && may_be_temporary(name, files.keys().chain(feeds.keys())) => {
                     Err(TEMPORARY_FAULT.into())
                 }
-                Ok(file) => self.add_file(&mut batch, &mut history, name, file, feeds.get(name), listing_time),
-                Err(error) if error.kind() == ErrorKind::NotFound && feeds.contains_key(name) => {
+                (Ok(file), Ok(settings)) => {
+                    fingerprints.insert(name, self.compute_rejection_key(&snapshot, file, settings));
+                    self.add_file(&mut batch, &mut local, &snapshot, (name, file), settings)
+                }
+                (Err(error), _) if error.kind() == ErrorKind::NotFound && feeds.contains_key(name) => {
                     Err(MISSING_FAULT.into())
                 }
-                Err(error) => Err(format!("refused: {error}")),
+                (Err(error), _) | (_, Err(error)) => Err(format!("refused: {error}")),
             };
             faults.extend(result.err().map(|fault| (name.clone(), fault)));
         }
         if !batch.is_empty() {
-            let (_, refusals) = self.publish_batch(batch, EditContext::default())?;
-            for (name, refusal) in refusals {
-                if let (FeedRefusal::Outdated(_), Ok(file)) = (&refusal, &files[&name]) {
-                    history.rejections.insert(name.clone(), (file.clone(), refusal.to_string()));
+            for (name, refusal) in self.publish_batch(batch, EditContext::default())?.1 {
+                if let FeedRefusal::Outdated(_) = refusal {
+                    local.rejections.insert(name.clone(), (fingerprints[&name].clone(), refusal.to_string()));
                 }
                 faults.insert(name, refusal.to_string());
             }
@@ -162,40 +244,49 @@ impl FeedWatcher {
         Ok(())
     }
 
-    /// Adds `file` to `batch` if it differs from that of the published `feed`, or returns its fault.
+    /// Returns text that changes whenever a refusal of `file` may end.
+    fn compute_rejection_key(&self, snapshot: &Snapshot, file: &FeedFile, settings: &WatchedSettings) -> String {
+        format!("{} {}", self.directory.compute_fingerprint(file, settings), snapshot.max_records)
+    }
+
+    /// Adds `file` to `batch` if it differs from that of the published feed `name` or is due, or returns its fault.
     fn add_file(
         &self,
         batch: &mut FeedBatch,
-        history: &mut FileHistory,
-        name: &str,
-        file: &FeedFile,
-        feed: Option<&FeedState>,
-        listing_time: Instant,
+        local: &mut LocalState,
+        snapshot: &Snapshot,
+        (name, file): (&str, &FeedFile),
+        settings: &WatchedSettings,
     ) -> Result<(), String> {
-        if feed.is_some_and(|feed| feed.file.fingerprint == self.directory.compute_fingerprint(file)) {
-            return Ok(());
+        let feed = snapshot.catalog.feeds.get(name);
+        if let Some(feed) = feed {
+            let is_due = feed.next_import_time.is_some_and(|time| time <= snapshot.unix_seconds);
+            if feed.is_rolled_back
+                || (!is_due && feed.fingerprint == self.directory.compute_fingerprint(file, settings))
+            {
+                return Ok(());
+            }
         }
-        if let Some((_, fault)) = history.rejections.get(name) {
+        let key = self.compute_rejection_key(snapshot, file, settings);
+        if let Some((_, fault)) = local.rejections.get(name).filter(|(rejected_key, _)| *rejected_key == key) {
             return Err(fault.clone());
         }
-        let mut reject_file = |fault: String, is_permanent: bool| {
-            history.rejections.extend(is_permanent.then(|| (name.to_owned(), (file.clone(), fault.clone()))));
+        self.directory.debounce_file(file, snapshot.listing_time);
+        let allow_empty = feed.is_some_and(|feed| feed.applied.entry_count == 0);
+        let result =
+            self.directory.import_file(file, settings, allow_empty, (snapshot.max_records, snapshot.unix_seconds));
+        let (mut parsed, contents) = result.map_err(|refusal| {
+            let fault = format!("refused: {}", refusal.cause);
+            local.rejections.extend(refusal.is_permanent.then(|| (name.to_owned(), (key, fault.clone()))));
             fault
-        };
-        self.directory.debounce_file(file, listing_time);
-        let prefix_sizes = feed.iter().flat_map(|feed| &feed.recent_files).map(|recent| recent.size).collect();
-        let allow_empty = feed.is_some_and(|feed| feed.get_accepted_count() == 0);
-        let result = self.directory.import_file(file, allow_empty, prefix_sizes);
-        let (parsed, changes) =
-            result.map_err(|refusal| reject_file(format!("refused: {}", refusal.cause), refusal.is_permanent))?;
-        let is_same_content = feed.is_some_and(|feed| feed.file.content_digest == parsed.version.content_digest);
-        if is_same_content && feed.and_then(FeedState::describe_hold).is_none() {
-            batch.add_feed(name.to_owned(), FeedAction::Touch(parsed), &[]);
-        } else if feed.is_none() && self.directory.is_published_in_format_1(file) {
-            batch.add_feed(name.to_owned(), FeedAction::Adopt(parsed), &changes);
-        } else {
-            batch.add_feed(name.to_owned(), FeedAction::Import(parsed), &changes);
-        }
+        })?;
+        parsed.predecessor_id = self.find_predecessor(local, &snapshot.catalog, name, file);
+        let is_adopted = feed.is_none() && self.directory.is_published_in_format_1(file);
+        batch.add_feed(
+            name.to_owned(),
+            if is_adopted { FeedAction::Adopt(parsed) } else { FeedAction::Import(parsed) },
+            contents,
+        );
         Ok(())
     }
 
@@ -213,151 +304,73 @@ impl FeedWatcher {
         Ok(result)
     }
 
-    /// Makes the present file of the feed `name` its contents, or removes the feed if it has no file. Fails if
-    /// `is_removal` states the other effect, or is `None` in a publisher without a directory.
-    pub fn accept_feed(
-        &self,
-        name: &str,
-        is_removal: Option<bool>,
-        context: EditContext,
-    ) -> Result<PublishReport, Failure> {
-        let _history = lock(&self.history);
+    /// Makes the present file of the feed `name` its contents, or removes the feed if it has no file. For
+    /// `feeds.toml` it does that with the settings.
+    pub fn accept_feed(&self, name: &str, context: EditContext) -> Result<PublishReport, Failure> {
+        let mut local = lock(&self.local_state);
         let refuse = |cause: String| Failure::Refused(format!("feed {name}: {cause}"));
-        let feeds = self.editor.query_list(|sources| Ok(sources.catalog.feeds.clone()))?;
-        let file = self.directory.list_files().map_err(|error| refuse(error.to_string()))?.remove(name);
+        if !self.directory.has_path() {
+            return Err(refuse("this publisher runs without feed_directory; set it, and restart the publisher".into()));
+        }
+        let mut snapshot = self.take_snapshot(&mut local)?;
+        let settings = self.choose_settings(&local, &snapshot, name == SETTINGS_FILE_NAME);
+        let mut settings = settings.map_err(|error| refuse(error.to_string()))?;
+        let file = snapshot.listing.files.remove(name);
         let file =
             file.filter(|file| !file.as_ref().is_err_and(|error| error.kind() == ErrorKind::NotFound)).transpose();
         let mut batch = FeedBatch::default();
+        batch.settings = settings.update;
         match file.map_err(|error| refuse(error.to_string()))? {
-            Some(_) if is_removal == Some(true) => return Err(refuse("its file is still in feed_directory".into())),
-            None if is_removal != Some(true) && !self.directory.has_path() && feeds.contains_key(name) => {
-                return Err(refuse(
-                    "this publisher runs without feed_directory; set it, and restart the publisher".into(),
-                ));
-            }
-            None if is_removal == Some(false) => return Err(refuse("its file is not in feed_directory".into())),
             Some(file) => {
-                self.directory.debounce_file(&file, Instant::now());
-                let (version, changes) = self
+                let settings = settings.feeds.remove(name).transpose().map_err(|error| refuse(error.to_string()))?;
+                self.directory.debounce_file(&file, snapshot.listing_time);
+                let (parsed, contents) = self
                     .directory
-                    .import_file(&file, true, BTreeSet::new())
+                    .import_file(
+                        &file,
+                        &settings.unwrap_or_default(),
+                        true,
+                        (snapshot.max_records, snapshot.unix_seconds),
+                    )
                     .map_err(|refusal| refuse(refusal.cause))?;
-                batch.add_feed(name.to_owned(), FeedAction::Accept(version), &changes);
+                batch.add_feed(name.to_owned(), FeedAction::Accept(parsed), contents);
             }
-            None if feeds.contains_key(name) => batch.add_feed(name.to_owned(), FeedAction::Remove, &[]),
+            None if snapshot.catalog.feeds.contains_key(name) => {
+                batch.add_feed(name.to_owned(), FeedAction::Remove, Contents::default());
+            }
+            None if name == SETTINGS_FILE_NAME => {}
             None => {
-                let names = Vec::from_iter(feeds.keys());
-                return Err(Failure::NothingToChange(format!("feed {name}: no such feed; the feeds are {names:?}")));
+                return Err(refuse(format!(
+                    "no such feed; the feeds are {:?}",
+                    Vec::from_iter(snapshot.catalog.feeds.keys())
+                )));
             }
         }
         let (report, mut refusals) = self.publish_batch(batch, context.clone())?;
         refusals.remove(name).map_or(Ok(()), |cause| Err(refuse(cause.to_string())))?;
         if !context.dry_run {
+            local.rejections.remove(name);
             lock(&self.file_faults).remove(name);
             self.refresh_report()?;
         }
         Ok(report)
     }
 
-    /// Runs [`reset_to_feeds`](crate::Sources::reset_to_feeds), unless a feed has a fault: the unattributed entries may
+    /// Runs [`reset_to_feeds`](crate::Sources::reset_to_feeds), unless a feed has another fault than an override: the unattributed entries may
     /// be those of a file that has never been imported.
     pub fn reset_list(&self, context: EditContext, overrides: SizeOverrides) -> Result<PublishReport, Failure> {
         if !context.dry_run {
             self.publish_changed_files()?;
         }
-        if let Some(fault) = self.read_report()?.describe_faults().next() {
+        let mut report = self.read_report()?;
+        report.feeds.retain(|_, feed| !feed.fault.as_ref().is_some_and(|fault| fault.starts_with(OVERRIDE_FAULT_NAME)));
+        if let Some(fault) = report.describe_faults().next() {
             return Err(Failure::Refused(format!("{fault}; resolve that first")));
         }
         let (report, ()) =
             self.editor.edit_list(context, move |sources| Ok((sources.reset_to_feeds(overrides)?, ())))?;
-        self.refresh_held_entries();
+        self.refresh_decisions(false);
         Ok(report)
-    }
-
-    /// Returns listed entries of the feeds' files that are below the hosts and directories among `urls`. Without any, it
-    /// fails if another source lists such an entry, or if a feed may list entries that its file lacks. It imports the
-    /// changed files, unless `dry_run` is set.
-    pub fn find_narrower_entries(&self, urls: &[String], dry_run: bool) -> Result<Vec<String>, Failure> {
-        let locations: Vec<_> = urls.iter().flat_map(|url| parse_argument(url)).collect();
-        let urls: Vec<_> = locations.iter().flat_map(|location| location.list_urls()).collect();
-        let parents: Vec<_> =
-            urls.iter().filter(|url| url.covers_subpaths()).map(|url| url.get_entry_expression()).collect();
-        if parents.is_empty() {
-            return Ok(Vec::new());
-        }
-        let listed = if dry_run {
-            self.search_feeds(&urls, &parents)?.listed
-        } else {
-            self.poll_and_search_feeds(&urls, &parents)?
-        };
-        if !listed.is_empty() {
-            return Ok(listed);
-        }
-        let hashes: Vec<_> = locations.iter().flat_map(|location| location.list_hashes()).collect();
-        let cause = self.editor.query_list(move |sources| sources.describe_unnamed_entries(&parents, &hashes))?;
-        cause.map_or(Ok(listed), |cause| Err(Failure::Unavailable(cause)))
-    }
-
-    /// Repeats a poll and [`search_feeds`](Self::search_feeds) until that finds entries, or has read the imported
-    /// files, or the files before and after a successful poll.
-    fn poll_and_search_feeds(&self, urls: &[&CanonicalUrl], parents: &[String]) -> Result<Vec<String>, Failure> {
-        let mut name = String::new();
-        for attempt_index in 0..MAX_SEARCH_ATTEMPTS {
-            self.poll_directory();
-            // Such a poll imports no file that is older than those of the previous search, which has found nothing.
-            let has_imported_searched_files =
-                attempt_index > 0 && !lock(&self.file_faults).contains_key(FEED_DIRECTORY_NAME);
-            let FeedSearch { listed, changed_feed } = self.search_feeds(urls, parents)?;
-            let changed_feed = changed_feed.filter(|_| listed.is_empty() && !has_imported_searched_files);
-            let Some(changed_feed) = changed_feed else { return Ok(listed) };
-            name = changed_feed;
-        }
-        Err(Failure::Unavailable(format!(
-            "the feed {name:?} cannot be searched: its present file is not imported; see `feeds status`"
-        )))
-    }
-
-    fn compute_fingerprints(&self, files: &BTreeMap<String, io::Result<FeedFile>>) -> BTreeMap<String, String> {
-        let files = files.iter().filter_map(|(name, file)| Some((name, file.as_ref().ok()?)));
-        files.map(|(name, file)| (name.clone(), self.directory.compute_fingerprint(file))).collect()
-    }
-
-    /// Finds listed entries of the feeds' files, other than `urls`, that are below the expressions `parents`.
-    fn search_feeds(&self, urls: &[&CanonicalUrl], parents: &[String]) -> Result<FeedSearch, Failure> {
-        let (mut expressions, mut errors) = (BTreeSet::new(), Vec::new());
-        let files = match self.directory.list_files() {
-            Ok(files) => files,
-            Err(_) if self.editor.query_list(|sources| Ok(sources.catalog.feeds.is_empty()))? => {
-                return Ok(FeedSearch::default());
-            }
-            Err(error) => return Err(Failure::Unavailable(format!("feed_directory cannot be searched: {error}"))),
-        };
-        let earlier_fingerprints = self.compute_fingerprints(&files);
-        for (name, file) in files {
-            match file.and_then(|file| self.directory.search_file(&file, parents.to_vec())) {
-                Ok(found) => expressions.extend(found),
-                Err(error) => errors.push((name, error.to_string())),
-            }
-        }
-        let fingerprints =
-            [earlier_fingerprints, self.compute_fingerprints(&self.directory.list_files().unwrap_or_default())];
-        errors.extend(lock(&self.file_faults).clone());
-        expressions.retain(|expression| urls.iter().all(|url| url.as_entry_expression() != expression));
-        let (search, error) = self.editor.query_list(move |sources| {
-            let listed = expressions.into_iter().filter(|expression| sources.is_listed(&hash_expression(expression)));
-            let held_feeds = sources.catalog.feeds.iter().filter(|(_, feed)| feed.has_held_removals());
-            let holds = held_feeds.filter_map(|(name, feed)| Some((name.clone(), feed.describe_hold()?)));
-            let error = errors.into_iter().chain(holds).find(|(name, _)| sources.has_feed(name));
-            let changed_feed = sources.catalog.feeds.iter().find(|(name, feed)| {
-                fingerprints.iter().any(|listing| listing.get(*name) != Some(&feed.file.fingerprint))
-            });
-            let listed = listed.take(MAX_NARROWER_ENTRIES).collect();
-            Ok((FeedSearch { listed, changed_feed: changed_feed.map(|(name, _)| name.clone()) }, error))
-        })?;
-        match error.filter(|_| search.listed.is_empty()) {
-            Some((name, error)) => Err(Failure::Unavailable(format!("the feed {name:?} cannot be searched: {error}"))),
-            None => Ok(search),
-        }
     }
 
     /// Returns the report for the saved version. Just after a start it waits for the first poll.
@@ -374,40 +387,44 @@ impl FeedWatcher {
         lock(&self.report).clone()
     }
 
-    /// Follows a manual change, which may have ended a hold. If this fails, the next poll does it.
-    pub fn refresh_held_entries(&self) {
-        if !lock(&self.report).held_entries.is_empty() {
+    /// Follows a manual change, which may have ended a hold or an override, or with `may_add_faults` started one. If this
+    /// fails, the next poll does it.
+    pub fn refresh_decisions(&self, may_add_faults: bool) {
+        let report = self.get_report();
+        if may_add_faults
+            || !report.held_entries.is_empty()
+            || report.feeds.values().any(|feed| feed.overridden_count > 0)
+        {
             let _ = self.refresh_report();
         }
     }
 
     /// Rebuilds the report from the saved version, and logs the new faults and holds.
     pub fn refresh_report(&self) -> Result<(), Failure> {
-        let (feeds, held_entries) =
-            self.editor.query_list(|sources| Ok((sources.catalog.feeds.clone(), sources.list_held_entries())))?;
-        let create_report = |(name, feed): (String, FeedState)| {
-            (
-                name,
-                FeedReport {
-                    entry_count: feed.file.entry_count,
-                    fault: feed.describe_hold(),
-                    notice: feed.history.notice,
-                },
-            )
-        };
-        let mut report = FeedsReport { feeds: feeds.into_iter().map(create_report).collect(), held_entries };
+        let (feeds, held_entries, override_counts) = self.editor.query_list(|sources| {
+            Ok((sources.catalog.feeds.clone(), sources.list_held_entries(), sources.count_overrides()?))
+        })?;
+        let mut report = FeedsReport { held_entries, ..FeedsReport::default() };
+        for (name, FeedState { entry_count, hold, columns, change_time, .. }) in feeds {
+            report
+                .feeds
+                .insert(name, FeedReport { entry_count, fault: hold, overridden_count: 0, columns, change_time });
+        }
         report.feeds.entry(FEED_DIRECTORY_NAME.into()).or_default();
         for (name, fault) in lock(&self.file_faults).iter() {
             report.feeds.entry(name.clone()).or_default().fault = Some(fault.clone());
         }
+        for (name, count) in override_counts {
+            let subject = if name.is_some() { "of its entries" } else { "entries that no feed has" };
+            let feed = report.feeds.entry(name.unwrap_or(FEED_DIRECTORY_NAME.into())).or_default();
+            feed.overridden_count = count;
+            feed.fault.get_or_insert(format!(
+                "{OVERRIDE_FAULT_NAME}: a rollback or `publish` decides {count} {subject}, until the feeds agree or \
+                 `feeds reset` is run"
+            ));
+        }
         let list_warnings = |report: &FeedsReport| -> BTreeSet<_> {
-            let notices =
-                report.feeds.iter().filter_map(|(name, feed)| Some(format!("feed {name} {}", feed.notice.as_ref()?)));
-            report
-                .describe_faults()
-                .chain(notices)
-                .chain(report.held_entries.iter().map(|held| format!("held: {held}")))
-                .collect()
+            report.describe_faults().chain(report.held_entries.iter().map(|held| format!("held: {held}"))).collect()
         };
         let previous = std::mem::replace(&mut *lock(&self.report), report.clone());
         for warning in list_warnings(&report).difference(&list_warnings(&previous)) {

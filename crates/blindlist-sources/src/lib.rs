@@ -8,41 +8,44 @@
 
 mod allowlist;
 mod catalog;
+mod contents;
 mod editor;
 mod entry;
+mod exceptions;
 mod feed_files;
 mod feed_guard;
+mod feed_settings;
 mod feed_update;
 mod feed_watcher;
 mod file_access;
 mod guard;
-mod history;
-mod input;
 mod manual;
-mod parent_index;
+mod migration;
 mod popular_sites;
 mod provenance;
-mod recent_files;
 mod rewrite;
 mod rollback;
+mod search;
 mod state;
 
 use blindlist_feed::{Location, SkipReason, parse_location};
 
-pub use allowlist::{Exclusion, list_exempt_hashes};
+pub use allowlist::list_exempt_hashes;
 pub use catalog::{HeldEntry, HoldCause};
+pub use contents::Contents;
 pub use editor::{EditContext, Failure, ListEditor, Planner, PublishReport, Query, VersionWriter};
 pub use entry::Override;
+pub use exceptions::create_exception;
 pub use feed_files::FeedDirectory;
+pub use feed_guard::ParsedFile;
 pub use feed_update::{FeedAction, FeedBatch, FeedRefusal};
 pub use feed_watcher::{FEED_DIRECTORY_NAME, FeedReport, FeedWatcher, FeedsReport};
-pub use guard::check_first_list;
-pub use input::{FileEnding, LastLine, ManualMode, ManualOptions, ParsedFile, SizeOverrides};
-pub use manual::BlockedEntries;
-pub use parent_index::ParentIndex;
+pub use guard::{FileEnding, SizeOverrides, check_first_list};
+pub use manual::{ManualMode, ManualOptions, Omissions, create_first_list, encode_domain_list_metadata};
 pub use popular_sites::PopularHosts;
-pub use provenance::{EntryCounts, EntrySources, FeedDigests, FeedIndex, FeedListing, UrlSources};
-pub use rollback::RollbackState;
+pub use provenance::{EntryCounts, EntrySources, FeedListing, Provenance, ProvenanceReader, UrlSources};
+pub use rollback::{EntryChange, RollbackReport, RollbackTarget, UndoneChanges, UndoneEntry};
+pub use search::{FoundEntry, SearchResult};
 pub use state::{Sources, Update};
 
 /// The SHA-256 of an expression.
@@ -54,6 +57,8 @@ type Hash = [u8; 32];
 pub enum SourceError {
     #[error("the feed state of the saved version is not in a format of this release: {0}")]
     Format(#[from] postcard::Error),
+    #[error("the feed state of the saved version has format {actual}; this release reads formats up to {max}")]
+    FormatVersion { actual: u8, max: u8 },
     #[error(transparent)]
     Table(#[from] blindlist_table::TableError),
     #[error("the feed state would take {size} bytes; the limit from max_records is {max_size}")]
@@ -76,13 +81,10 @@ pub enum SourceError {
     MissingTrailer { file: String },
     #[error("{url:?} is not one URL, host name or IP address: {reason}")]
     InvalidUrl { url: String, reason: SkipReason },
-    #[error(
-        "{url:?} has a wildcard, but the list holds only hashes, so the entries that match it cannot be found; name \
-         each blocked host or URL"
-    )]
+    #[error("{url:?} has a wildcard; name each host or URL, which `search` prints")]
     Wildcard { url: String },
     #[error(
-        "{expression} is below the listed entry {parent}, and the table has no negative records; \
+        "{expression} is below the listed entry {parent}, and no exception matches both readings of its path; \
          allow {parent} to unlist all that it covers"
     )]
     ListedParent { expression: String, parent: String },
@@ -99,8 +101,10 @@ pub enum SourceError {
     NotHeld { expression: String },
     #[error("{expression} covers the allowlisted {allowed}; remove that from the allowlist first")]
     CoversAllowlisted { expression: String, allowed: String },
-    #[error("no feed has been imported")]
-    NoFeeds,
+    #[error("the feed {name:?} is neither in the saved version nor in that of the rollback")]
+    UnknownFeed { name: String },
+    #[error("the change at index {index} lacks the expression of its hash")]
+    ExpressionMismatch { index: usize },
     #[error("a change has a reserved hash, which starts with 31 bytes of 0xff")]
     ReservedHash,
 }

@@ -2,7 +2,9 @@
 
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use blindlist_table::{Applied, Change, ChangeCounts, Metadata, Record, Table, TableError, get_max_metadata_size};
+use blindlist_table::{
+    Applied, Change, ChangeCounts, Metadata, Record, RecordKind, Table, TableError, get_max_metadata_size,
+};
 use rayon::prelude::*;
 
 use crate::catalog::Catalog;
@@ -30,7 +32,11 @@ pub struct Sources<'a> {
     layers: Vec<Vec<Change>>,
     /// The total size of the metadata changes of those updates.
     metadata_change_size: usize,
+    /// The metadata changes of the last layer, until `metadata` and `catalog` have them.
+    unapplied_changes: Vec<u8>,
     has_listed_hashes: AtomicBool,
+    /// The time of the operations.
+    pub(crate) unix_seconds: u64,
     pub(crate) record_count: u64,
     pub(crate) metadata: Metadata,
     pub(crate) popular_hosts: &'a PopularHosts,
@@ -42,6 +48,10 @@ pub(crate) fn get_upsert(change: &Change) -> Option<&Record> {
         Change::Upsert(record) => Some(record),
         Change::Delete(_) => None,
     }
+}
+
+pub(crate) fn is_exception(record: &Record) -> bool {
+    record.kind() == RecordKind::Exception
 }
 
 /// Returns the change of `hash` among `changes`, which are sorted.
@@ -57,6 +67,7 @@ impl<'a> Sources<'a> {
         staged: Option<&'a Applied>,
         metadata: &'a Metadata,
         popular_hosts: &'a PopularHosts,
+        unix_seconds: u64,
     ) -> Result<Self, SourceError> {
         Ok(Self {
             table,
@@ -64,7 +75,9 @@ impl<'a> Sources<'a> {
             saved_metadata: metadata,
             layers: Vec::new(),
             metadata_change_size: 0,
+            unapplied_changes: Vec::new(),
             has_listed_hashes: false.into(),
+            unix_seconds,
             record_count: staged.map_or(table.record_count(), Applied::get_previous_record_count),
             metadata: metadata.clone(),
             popular_hosts,
@@ -72,12 +85,25 @@ impl<'a> Sources<'a> {
         })
     }
 
-    pub(crate) fn get_record(&self, hash: &Hash) -> Option<Record> {
+    fn get_stored_record(&self, hash: &Hash) -> Option<Record> {
         match (self.layers.iter().rev().find_map(|changes| find_change(changes, hash)), self.staged) {
             (Some(change), _) => get_upsert(change).cloned(),
             (None, Some(staged)) => staged.get_previous_record(self.table, hash),
             (None, None) => self.table.get_record(hash),
         }
+    }
+
+    pub(crate) fn get_max_records(&self) -> u64 {
+        self.table.geometry().max_records()
+    }
+
+    /// Returns the record with which `hash` is listed. An exception is none.
+    pub(crate) fn get_record(&self, hash: &Hash) -> Option<Record> {
+        self.get_stored_record(hash).filter(|record| !is_exception(record))
+    }
+
+    pub(crate) fn has_exception(&self, hash: &Hash) -> bool {
+        self.get_stored_record(hash).as_ref().is_some_and(is_exception)
     }
 
     pub(crate) fn is_listed(&self, hash: &Hash) -> bool {
@@ -95,51 +121,78 @@ impl<'a> Sources<'a> {
         if self.layers.is_empty() {
             hashes
         } else {
-            hashes.into_par_iter().filter(|hash| self.is_listed(hash)).collect()
+            hashes.into_par_iter().filter(|hash| self.get_stored_record(hash).is_some()).collect()
         }
     }
 
     /// Counts `changes`, whose upserts all have an effect.
-    pub(crate) fn count_changes<'b>(&self, changes: impl ParallelIterator<Item = &'b Change>) -> ChangeCounts {
-        let changes: Vec<_> =
-            changes.filter(|change| get_upsert(change).is_some() || self.is_listed(&change.hash())).collect();
-        let removed = changes.par_iter().filter(|change| get_upsert(change).is_none()).count() as u64;
-        let added = changes.par_iter().filter(|change| !self.is_listed(&change.hash())).count() as u64;
-        ChangeCounts { added, changed: changes.len() as u64 - added - removed, removed }
+    pub(crate) fn count_changes(&self, changes: &[Change]) -> ChangeCounts {
+        let count_change = |change: &Change| match (self.get_stored_record(&change.hash()), change) {
+            (None, Change::Upsert(_)) => [1, 0, 0],
+            (Some(_), Change::Upsert(_)) => [0, 1, 0],
+            (Some(_), Change::Delete(_)) => [0, 0, 1],
+            (None, Change::Delete(_)) => [0; 3],
+        };
+        let add_counts = |left: [u64; 3], right: [u64; 3]| std::array::from_fn(|index| left[index] + right[index]);
+        let [added, changed, removed] = changes.par_iter().map(count_change).reduce(Default::default, add_counts);
+        ChangeCounts { added, changed, removed }
     }
 
-    /// Returns the effect of `update` on the table and its resulting metadata, unless either exceeds its limit.
-    pub(crate) fn check_limits(&self, update: &Update) -> Result<(ChangeCounts, Metadata), SourceError> {
-        let (counts, geometry) = (self.count_changes(update.changes.par_iter()), self.table.geometry());
+    /// Returns the effect of `update` on the table, unless the table or the metadata would exceed its limit.
+    pub(crate) fn check_limits(&self, update: &Update) -> Result<ChangeCounts, SourceError> {
+        let (counts, geometry) = (self.count_changes(&update.changes), self.table.geometry());
         let (record_count, max_records) = (self.record_count + counts.added - counts.removed, geometry.max_records());
         if record_count > max_records {
             return Err(TableError::TooManyRecords { record_count, max_records }.into());
         }
-        let metadata = self.metadata.apply_changes(&update.metadata_changes).expect("operations write sorted keys");
-        let size = metadata.get_encoded_size().max(self.metadata_change_size + update.metadata_changes.len());
-        let max_size = get_max_metadata_size(geometry);
-        if size > max_size { Err(SourceError::StateTooLarge { size, max_size }) } else { Ok((counts, metadata)) }
+        let (changes, max_size) = (&update.metadata_changes, get_max_metadata_size(geometry));
+        let mut size = self.metadata.get_encoded_size() + changes.len();
+        if size > max_size {
+            size = self.metadata.apply_changes(changes).expect("operations write sorted keys").get_encoded_size();
+        }
+        let size = size.max(self.metadata_change_size + changes.len());
+        if size > max_size { Err(SourceError::StateTooLarge { size, max_size }) } else { Ok(counts) }
     }
 
-    /// Applies the result of an operation on `self`, so that the next operation sees it. An error changes nothing.
-    pub fn apply_update(&mut self, update: Update) -> Result<ChangeCounts, SourceError> {
-        let (counts, metadata) = self.check_limits(&update)?;
-        (self.catalog, self.metadata) = (Catalog::decode(&metadata)?, metadata);
+    /// Runs `operation` on the result of the earlier ones, and applies its update. An error changes nothing.
+    pub fn apply_operation<T>(
+        &mut self,
+        operation: impl FnOnce(&Sources<'_>) -> Result<(Update, T), SourceError>,
+    ) -> Result<(ChangeCounts, T), SourceError> {
+        self.apply_metadata_changes();
+        let (update, value) = operation(self)?;
+        let counts = self.check_limits(&update)?;
         self.record_count = self.record_count + counts.added - counts.removed;
         self.metadata_change_size += update.metadata_changes.len();
+        self.unapplied_changes = update.metadata_changes;
         self.layers.push(update.changes);
-        Ok(counts)
+        Ok((counts, value))
+    }
+
+    /// It copies each changed shard, so a version with one operation leaves that to the publisher.
+    fn apply_metadata_changes(&mut self) {
+        if !self.unapplied_changes.is_empty() {
+            let changes = std::mem::take(&mut self.unapplied_changes);
+            self.metadata = self.metadata.apply_changes(&changes).expect("operations write sorted keys");
+            self.catalog = Catalog::decode(&self.metadata).expect("operations write a valid catalog");
+        }
     }
 
     /// Returns all applied updates as one, in which the last change of each hash takes effect.
-    pub fn into_update(self) -> Update {
+    pub fn into_update(mut self) -> Update {
+        let metadata_changes = if self.unapplied_changes.len() == self.metadata_change_size {
+            self.unapplied_changes
+        } else {
+            self.apply_metadata_changes();
+            self.metadata.compute_changes(self.saved_metadata)
+        };
         let concatenate = |mut changes: Vec<_>, layer| {
             changes.extend(layer);
             changes
         };
         Update {
             changes: self.layers.into_iter().reduce(concatenate).unwrap_or_default(),
-            metadata_changes: self.metadata.compute_changes(self.saved_metadata),
+            metadata_changes,
             reads_whole_table: self.has_listed_hashes.into_inner(),
         }
     }

@@ -16,7 +16,7 @@ pub type MetadataKey = [u8; 32];
 
 /// Returns the largest encoded size of the metadata of a list with `geometry`, and of one change to it.
 pub fn get_max_metadata_size(geometry: Geometry) -> usize {
-    (16 << 20) + 320 * geometry.max_records() as usize
+    (16 << 20) + 512 * geometry.max_records() as usize
 }
 
 /// Returns the index of the shard that holds `key`. It does not decrease as `key` increases.
@@ -46,8 +46,8 @@ fn read_entry<'a>(reader: &mut Reader<'a>) -> Result<(&'a MetadataKey, &'a [u8])
     Ok((key, reader.read_bytes(size)?))
 }
 
-/// Iterates over entries that have been validated.
-fn iter_entries(bytes: &[u8]) -> impl Iterator<Item = (&MetadataKey, &[u8])> {
+/// Iterates over the outputs of [`write_metadata_entry`] in `bytes`, up to the first invalid one.
+pub fn iter_metadata_entries(bytes: &[u8]) -> impl Iterator<Item = (&MetadataKey, &[u8])> {
     let mut reader = Reader(bytes);
     std::iter::from_fn(move || read_entry(&mut reader).ok())
 }
@@ -61,17 +61,21 @@ impl Shard {
     /// Returns `bytes` with `changes` applied, or `None` if no entry remains.
     fn merge_changes(bytes: &[u8], changes: &[u8]) -> Option<Self> {
         let mut merged = Vec::with_capacity(bytes.len() + changes.len());
-        let mut entries = iter_entries(bytes).peekable();
-        for (changed_key, new_value) in iter_entries(changes) {
-            while let Some((key, value)) = entries.next_if(|(key, _)| *key < changed_key) {
-                write_metadata_entry(&mut merged, key, value);
+        let mut unmerged = bytes;
+        for (changed_key, new_value) in iter_metadata_entries(changes) {
+            // The entries between two changes are copied at once.
+            let (mut reader, mut kept_size, mut skipped_size) = (Reader(unmerged), 0, 0);
+            while let Some((key, _)) = read_entry(&mut reader).ok().filter(|(key, _)| *key <= changed_key) {
+                skipped_size = unmerged.len() - reader.0.len();
+                kept_size = if key == changed_key { kept_size } else { skipped_size };
             }
-            entries.next_if(|(key, _)| *key == changed_key);
+            merged.extend_from_slice(&unmerged[..kept_size]);
+            unmerged = &unmerged[skipped_size..];
             if !new_value.is_empty() {
                 write_metadata_entry(&mut merged, changed_key, new_value);
             }
         }
-        entries.for_each(|(key, value)| write_metadata_entry(&mut merged, key, value));
+        merged.extend_from_slice(unmerged);
         (!merged.is_empty()).then(|| Self { digest: blake3::hash(&merged).into(), bytes: merged.into() })
     }
 }
@@ -96,7 +100,7 @@ impl Metadata {
 
     /// Returns the entries of the shard `index` in key order.
     pub fn iter_shard(&self, index: usize) -> impl Iterator<Item = (&MetadataKey, &[u8])> {
-        iter_entries(self.get_shard_bytes(index))
+        iter_metadata_entries(self.get_shard_bytes(index))
     }
 
     /// Returns whether the shard `index` still matches its digest. Only a memory fault changes it.

@@ -7,8 +7,9 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use blindlist_deploy::config::NodeFile;
 use blindlist_feed::{FeedSettings, Import, ImportMode, ImportOptions, import_files, parse_location, read_url_lines};
+use blindlist_runtime::read_clock;
 use blindlist_server::Edit;
-use blindlist_sources::{FileEnding, ParentIndex, PopularHosts, check_first_list};
+use blindlist_sources::{FileEnding, PopularHosts, Update, check_first_list, create_first_list};
 use blindlist_table::PopularSites;
 use blindlist_url::{CanonicalUrl, hash_expression};
 use indicatif::{ProgressBar, ProgressStyle};
@@ -38,15 +39,17 @@ impl ImportArguments {
         let mut options = ImportOptions::new(mode, max_records);
         options.settings = self.settings.clone();
         options.allow_public_suffixes = self.allow_public_suffixes;
-        options.collects_parent_tags = true;
         options
     }
 
     /// Returns what the guard needs to know of the files of `import`.
     pub fn describe_endings(&self, import: &Import) -> Vec<FileEnding> {
-        let describe_file = |file| match FileEnding::from(file) {
-            ending if self.allow_unterminated => FileEnding { lacks_trailer: false, last_line: None, ..ending },
-            ending => ending,
+        let describe_file = |file| {
+            let mut file = FileEnding::from(file);
+            if self.allow_unterminated {
+                (file.ending.lacks_trailer, file.ending.unterminated_line) = (false, None);
+            }
+            file
         };
         import.files.iter().map(describe_file).collect()
     }
@@ -68,17 +71,17 @@ impl InitialImportArguments {
         let options = self.import.create_options(ImportMode::Replace, max_records);
         let import = import_with_progress(paths, &options)?;
         check_first_list(&self.import.describe_endings(&import), import.changes.len() as u64)?;
-        let mut changes = import.changes;
-        if !self.allow_popular_sites {
-            changes.retain(|change| {
-                let Some(expression) = popular_hosts.find_expression(&change.hash()) else { return true };
-                print_progress(format_args!(
-                    "warning: not listed: {expression} covers a popular site; pass --allow-popular-sites to list it"
-                ));
-                false
-            });
-        }
-        let metadata_changes = ParentIndex::new(import.parent_tags).encode_first_metadata(&changes);
+        let is_included = |hash: &[u8; 32]| {
+            let Some(expression) = popular_hosts.find_expression(hash).filter(|_| !self.allow_popular_sites) else {
+                return true;
+            };
+            print_progress(format_args!(
+                "warning: not listed: {expression} covers a popular site; pass --allow-popular-sites to list it"
+            ));
+            false
+        };
+        let Update { changes, metadata_changes, .. } =
+            create_first_list(import.into(), is_included, read_clock().unix_seconds);
         Ok(Edit { metadata_changes, ..changes.into() })
     }
 }
@@ -107,7 +110,7 @@ pub fn import_with_progress(paths: &[PathBuf], options: &ImportOptions) -> Resul
     bar.finish_and_clear();
     let import = result?;
     for (file, initial_size) in import.files.iter().zip(initial_sizes) {
-        if let Some(last_line) = file.unterminated_line.filter(|line| !line.is_delimited) {
+        if let Some(last_line) = &file.ending.unterminated_line {
             check_file_is_stable(&file.file, initial_size)?;
             let location = escape_text(&format!("{}:{}", file.file.display(), last_line.line));
             print_progress(format_args!("warning: {location}: the last line has no line terminator"));

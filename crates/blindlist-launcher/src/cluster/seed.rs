@@ -9,6 +9,7 @@ use blindlist_deploy::durable_file::{PUBLIC_MODE, link_file, replace_file};
 use blindlist_protocol::{NodeId, Role, Trust};
 use blindlist_runtime::SeededRandom;
 use blindlist_server::{Edit, SEED_FILE_NAME, create_seed_file};
+use blindlist_sources::encode_domain_list_metadata;
 use blindlist_table::Change;
 
 use super::LocalCluster;
@@ -50,7 +51,10 @@ impl LocalCluster {
             Some(count) => {
                 let path = self.layout.get_data_root().join(SEED_FILE_NAME);
                 let changes: Vec<_> = (0..count).map(create_synthetic_record).map(Change::Upsert).collect();
-                self.write_seed_file(changes.into(), &path)?;
+                self.write_seed_file(
+                    Edit { metadata_changes: encode_domain_list_metadata(), ..changes.into() },
+                    &path,
+                )?;
                 path
             }
             None => self.layout.get_seed_file(),

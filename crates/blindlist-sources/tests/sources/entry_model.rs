@@ -1,17 +1,14 @@
 //! Random commands, feed changes and restarts against a model of the rules in `docs/feeds.md`.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 
-use blindlist_sources::{
-    EditContext, ManualMode, ManualOptions, RollbackState, SizeOverrides, SourceError, Sources, Update,
-};
+use blindlist_sources::{ManualMode, ManualOptions, SizeOverrides, SourceError, Sources, Update};
 use blindlist_table::{Change, Record, ThreatType};
 use blindlist_url::hash_expression;
 use proptest::collection::{btree_map, vec};
 use proptest::prelude::*;
 
-use crate::harness::{Publisher, Version, create_options};
+use crate::harness::{Publisher, Version, create_contents, create_options};
 
 const HOST_COUNT: usize = 4;
 /// In ascending specificity. The last detail is too long to be repeated in the feed state.
@@ -147,8 +144,9 @@ impl HostModel {
                 (self.update, self.temporary) =
                     (self.update.filter(Option::is_some), self.temporary.filter(Option::is_some));
             }
-            Operation::Reset if history.last().unwrap().0.iter().any(|host| host.feeds != [None; 2]) => {
-                (self.temporary, self.first_list) = (None, None);
+            Operation::Reset => {
+                let has_feed = history.last().unwrap().0.iter().any(|host| host.feeds != [None; 2]);
+                (self.temporary, self.first_list) = (None, self.first_list.filter(|_| !has_feed));
             }
             _ => {}
         }
@@ -161,12 +159,12 @@ type Snapshot = ([HostModel; HOST_COUNT], Version);
 
 /// A refusal changes nothing, which the comparison with the model checks.
 fn submit_edit(publisher: &Publisher, edit: impl FnOnce(&Sources<'_>) -> Result<Update, SourceError> + Send + 'static) {
-    let _ = publisher.editor.edit_list(EditContext::default(), |sources| Ok((edit(sources)?, ())));
+    let _ = publisher.edit_list(edit);
 }
 
 fn run_operation(publisher: &mut Publisher, operation: Operation, history: &[Snapshot]) {
     let publish_changes = |changes, options: ManualOptions| {
-        submit_edit(publisher, move |sources| Ok(sources.publish_manually(changes, &options)?.0));
+        submit_edit(publisher, move |sources| Ok(sources.publish_manually(create_contents(changes), &options)?.0));
     };
     match operation {
         Operation::WriteFeed(feed, contents) => {
@@ -174,10 +172,9 @@ fn run_operation(publisher: &mut Publisher, operation: Operation, history: &[Sna
                 let (url, (threat_type, detail)) = (format_url(index), VALUES[value]);
                 format!("{}\n", serde_json::json!({ "url": url, "threat_type": threat_type, "detail": detail }))
             };
-            assert_eq!(
-                publisher.update_feed(&feed.to_string(), String::from_iter(contents.into_iter().map(format_line))),
-                "ok"
-            );
+            let fault =
+                publisher.update_feed(&feed.to_string(), String::from_iter(contents.into_iter().map(format_line)));
+            assert!(["ok", "overridden"].contains(&fault.as_str()), "{fault}");
         }
         Operation::Update(index, value) => {
             let delete = Change::Delete(hash_expression(&format_url(index)));
@@ -191,21 +188,14 @@ fn run_operation(publisher: &mut Publisher, operation: Operation, history: &[Sna
                 ManualOptions { size_overrides: SizeOverrides::ALL, ..create_options(ManualMode::Replace) },
             );
         }
-        Operation::Rollback(target) => {
-            let Version { table, metadata, .. } = &target.get(history).1;
-            let state = RollbackState::decode(&RollbackState::new(table, metadata).unwrap().encode()).unwrap();
-            let options =
-                ManualOptions { rollback_state: Some(Arc::new(state)), ..create_options(ManualMode::Rollback) };
-            publish_changes(table.iter_records().map(Change::Upsert).collect(), options);
-        }
+        Operation::Rollback(target) => drop(publisher.restore_version(target.get(history).1.to_target(), None)),
         Operation::Allow(index) => drop(publisher.allow_urls(&[&format_url(index)]).unwrap()),
         Operation::Disallow(index) => {
             submit_edit(publisher, move |sources| sources.disallow_urls(&[format_url(index)]))
         }
         Operation::Reset => submit_edit(publisher, |sources| sources.reset_to_feeds(Default::default())),
         Operation::Restart => {
-            publisher.restart_watcher();
-            publisher.watcher.poll_directory();
+            publisher.fail_over();
         }
     }
 }
@@ -227,6 +217,14 @@ fn compare_with_model(first_list: &Contents, operations: Vec<Operation>) -> Resu
         run_operation(&mut publisher, operation, &history);
         let expected = (0..HOST_COUNT).filter_map(|index| Some(create_record(index, hosts[index].get_listed_value()?)));
         prop_assert_eq!(publisher.list_records(), expected.collect());
+        for (name, report) in publisher.watcher.read_report().unwrap().feeds {
+            let has_feed = |host: &HostModel| {
+                name.parse().map_or(host.feeds == [None; 2], |feed: usize| host.feeds[feed].is_some())
+            };
+            let count =
+                hosts.iter().filter(|host| host.temporary.is_some() && !host.is_allowlisted && has_feed(host)).count();
+            prop_assert_eq!((report.overridden_count, report.fault.is_some()), (count as u64, count > 0));
+        }
     }
     Ok(())
 }
@@ -261,7 +259,7 @@ fn repeated_removal_from_the_allowlist_keeps_a_delete_until_it_is_published_agai
         let delete_entry = || {
             let changes = vec![Change::Delete(hash_expression("a.example/"))];
             submit_edit(&publisher, |sources| {
-                Ok(sources.publish_manually(changes, &create_options(ManualMode::Update))?.0)
+                Ok(sources.publish_manually(create_contents(changes), &create_options(ManualMode::Update))?.0)
             });
         };
         let disallow_entry = || submit_edit(&publisher, |sources| sources.disallow_urls(&["a.example".into()]));

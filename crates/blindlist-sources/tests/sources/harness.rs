@@ -4,15 +4,17 @@ use std::collections::BTreeSet;
 use std::fs;
 use std::ops::Range;
 use std::path::Path;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex};
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use blindlist_feed::{Import, ImportError, ImportMode, ImportOptions, import_readers};
 use blindlist_sources::{
-    EditContext, Failure, FeedDirectory, FeedWatcher, ListEditor, ManualMode, ManualOptions, ParentIndex, Planner,
-    PopularHosts, PublishReport, Query, VersionWriter,
+    Contents, EditContext, Failure, FeedDirectory, FeedWatcher, ListEditor, ManualMode, ManualOptions, Planner,
+    PopularHosts, PublishReport, Query, RollbackReport, RollbackTarget, SourceError, Sources, Update, VersionWriter,
+    create_first_list,
 };
-use blindlist_table::{Change, Geometry, Metadata, Record, Seed, Table};
+use blindlist_table::{Change, Geometry, Metadata, Record, RecordKind, Seed, Table};
 use blindlist_url::hash_expression;
 use tempfile::TempDir;
 
@@ -25,7 +27,8 @@ pub struct Version {
     pub metadata: Metadata,
 }
 
-pub struct MemoryWriter(pub Mutex<Version>);
+/// Also has the seconds by which its clock is ahead.
+pub struct MemoryWriter(pub Mutex<Version>, AtomicU64);
 
 impl VersionWriter for MemoryWriter {
     fn write_version(&self, planner: Planner, dry_run: bool) -> Result<u64, Failure> {
@@ -43,6 +46,14 @@ impl VersionWriter for MemoryWriter {
         let version = self.0.lock().unwrap();
         query(&version.table, None, &version.metadata);
     }
+
+    fn read_unix_seconds(&self) -> u64 {
+        UNIX_EPOCH.elapsed().unwrap().as_secs() + self.1.load(Ordering::Relaxed)
+    }
+}
+
+pub fn read_fixture(name: &str) -> Vec<u8> {
+    fs::read(Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/sources/fixtures").join(name)).unwrap()
 }
 
 pub fn format_hosts(prefix: &str, indices: Range<usize>) -> String {
@@ -50,7 +61,7 @@ pub fn format_hosts(prefix: &str, indices: Range<usize>) -> String {
 }
 
 pub fn import_text(contents: &[u8], mode: ImportMode) -> Result<Import, ImportError> {
-    let options = ImportOptions { collects_parent_tags: true, ..ImportOptions::new(mode, u32::MAX.into()) };
+    let options = ImportOptions::new(mode, u32::MAX.into());
     import_readers([("list.txt", contents)], &options, &|_| {})
 }
 
@@ -59,18 +70,31 @@ pub fn parse_records(contents: &[u8]) -> BTreeSet<Record> {
     changes.filter_map(|change| if let Change::Upsert(record) = change { Some(record) } else { None }).collect()
 }
 
+/// Returns `changes` as bare hashes.
+pub fn create_contents(changes: Vec<Change>) -> Contents {
+    Contents::new(changes, Vec::new()).unwrap()
+}
+
+/// Returns a version that has only the records of `contents`, and no state.
+pub fn create_bare_target(contents: &str) -> RollbackTarget {
+    RollbackTarget::new(&Vec::from_iter(parse_records(contents.as_bytes()).into_iter().map(Change::Upsert)), None)
+        .unwrap()
+}
+
+impl Version {
+    pub fn to_target(&self) -> RollbackTarget {
+        let records: Vec<_> = self.table.iter_records().map(Change::Upsert).collect();
+        RollbackTarget::new(&records, Some(self.metadata.clone())).unwrap()
+    }
+}
+
 pub fn create_options(mode: ManualMode) -> ManualOptions {
     ManualOptions {
         mode,
-        rollback_state: None,
-        parent_index: Default::default(),
         hold_popular_sites: true,
         has_feed_directory: true,
         size_overrides: Default::default(),
         is_rolling_window: false,
-        is_forwarded: false,
-        has_different_feeds: false,
-        restored_hashes: Default::default(),
         files: Vec::new(),
     }
 }
@@ -79,8 +103,14 @@ pub struct Publisher {
     pub writer: Arc<MemoryWriter>,
     pub editor: ListEditor,
     pub watcher: FeedWatcher,
+    publisher_id: u64,
     directory: TempDir,
     link_directory: TempDir,
+}
+
+fn create_watcher(path: &Path, publisher_id: u64, editor: &ListEditor) -> FeedWatcher {
+    let options = ImportOptions::new(ImportMode::Replace, 1);
+    FeedWatcher::new(FeedDirectory::new(Some(path.into()), options, path, publisher_id, Duration::ZERO), editor.clone())
 }
 
 impl Publisher {
@@ -90,26 +120,38 @@ impl Publisher {
 
     pub fn with_capacity(max_records: u64) -> Self {
         let table = Table::new(Geometry::new(max_records).unwrap(), Seed::default());
-        let writer = Arc::new(MemoryWriter(Mutex::new(Version { number: 0, table, metadata: Metadata::default() })));
+        let version = Version { number: 0, table, metadata: Metadata::default() };
+        let writer = Arc::new(MemoryWriter(Mutex::new(version), AtomicU64::default()));
         let (editor, write_versions) = ListEditor::new(writer.clone(), PopularHosts::default());
         std::thread::spawn(write_versions);
-        let (directory, options) = (tempfile::tempdir().unwrap(), ImportOptions::new(ImportMode::Replace, max_records));
-        let feeds = FeedDirectory::new(Some(directory.path().into()), options, directory.path(), Duration::ZERO);
-        Self {
-            writer,
-            watcher: FeedWatcher::new(feeds, editor.clone()),
-            editor,
-            directory,
-            link_directory: tempfile::tempdir().unwrap(),
-        }
+        let [directory, link_directory] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+        let watcher = create_watcher(directory.path(), 0, &editor);
+        Self { writer, editor, watcher, publisher_id: 0, directory, link_directory }
     }
 
-    /// Replaces the watcher by one that has only the saved version, as after a restart or a failover.
+    /// Starts from a first list with `contents`.
+    pub fn with_first_list(contents: &str) -> Self {
+        let (publisher, import) = (Self::new(), import_text(contents.as_bytes(), ImportMode::Replace).unwrap());
+        publisher.edit_list(|_| Ok(create_first_list(import.into(), |_| true, 1_700_000_000))).unwrap();
+        publisher
+    }
+
+    /// Replaces the watcher by one that has only the saved version.
     pub fn restart_watcher(&mut self) {
-        let options = ImportOptions::new(ImportMode::Replace, self.get_version().table.geometry().max_records());
-        let feeds =
-            FeedDirectory::new(Some(self.get_directory().into()), options, self.get_directory(), Duration::ZERO);
-        self.watcher = FeedWatcher::new(feeds, self.editor.clone());
+        self.watcher = create_watcher(self.get_directory(), self.publisher_id, &self.editor);
+    }
+
+    /// Replaces the watcher by that of another publisher, which has the same files, and polls.
+    pub fn fail_over(&mut self) {
+        self.publisher_id += 1;
+        self.restart_watcher();
+        self.watcher.poll_directory();
+    }
+
+    /// Advances the clock, and polls.
+    pub fn advance_clock(&self, duration: Duration) {
+        self.writer.1.fetch_add(duration.as_secs(), Ordering::Relaxed);
+        self.watcher.poll_directory();
     }
 
     pub fn get_directory(&self) -> &Path {
@@ -126,6 +168,42 @@ impl Publisher {
         fs::rename(temporary_path, self.get_directory().join(name)).unwrap();
     }
 
+    pub fn write_dated_file(&self, name: &str, contents: impl AsRef<[u8]>, day: u64) {
+        self.write_file(name, contents);
+        let time = UNIX_EPOCH + Duration::from_hours(24 * day);
+        fs::File::open(self.get_directory().join(name)).unwrap().set_modified(time).unwrap();
+    }
+
+    pub fn edit_list(
+        &self,
+        edit: impl FnOnce(&Sources<'_>) -> Result<Update, SourceError> + Send + 'static,
+    ) -> Result<PublishReport, Failure> {
+        self.editor.edit_list(EditContext::default(), |sources| Ok((edit(sources)?, ()))).map(|(report, ())| report)
+    }
+
+    pub fn restore_version(&self, target: RollbackTarget, feed: Option<&'static str>) -> RollbackReport {
+        let restore = move |sources: &Sources<'_>| match feed {
+            Some(name) => sources.restore_feed(&target, name),
+            None => sources.restore_version(&target, true),
+        };
+        let (_, report) = self.editor.edit_list(EditContext::default(), restore).unwrap();
+        self.watcher.refresh_decisions(true);
+        report
+    }
+
+    pub fn disallow_url(&self, url: &str) -> Result<PublishReport, Failure> {
+        let urls = [url.to_owned()];
+        self.edit_list(move |sources| sources.disallow_urls(&urls))
+    }
+
+    /// Returns the entries that `allow` names for `urls`, and the count of those that it cannot search.
+    pub fn find_narrower_entries(&self, urls: &[&str]) -> (String, u64) {
+        let urls: Vec<_> = urls.iter().map(|&url| url.to_owned()).collect();
+        let result = self.editor.query_list(move |sources| sources.find_narrower_entries(&urls)).unwrap();
+        let urls: Vec<_> = result.entries.into_iter().map(|entry| entry.provenance.url.unwrap()).collect();
+        (urls.join(" "), result.unsearchable_count)
+    }
+
     /// Replaces the feed `name`, and returns the name of its fault after the next poll, or `ok`.
     pub fn update_feed(&self, name: &str, contents: impl AsRef<[u8]>) -> String {
         self.write_file(name, contents);
@@ -138,20 +216,19 @@ impl Publisher {
     }
 
     pub fn accept_feed(&self, name: &str) -> PublishReport {
-        self.watcher.accept_feed(name, None, EditContext::default()).unwrap()
+        self.watcher.accept_feed(name, EditContext::default()).unwrap()
     }
 
     /// Publishes `contents` as `publish` does, and expects a dry run to have the same result.
     pub fn publish_text(&self, contents: impl AsRef<[u8]>, options: ManualOptions) -> Result<PublishReport, String> {
         let mode = if options.mode == ManualMode::Update { ImportMode::Update } else { ImportMode::Replace };
         let import = import_text(contents.as_ref(), mode).map_err(|error| error.to_string())?;
-        let (files, parent_index) =
-            (import.files.iter().map(Into::into).collect(), ParentIndex::new(import.parent_tags));
-        let options = ManualOptions { files, parent_index, ..options };
+        let options = ManualOptions { files: import.files.iter().map(Into::into).collect(), ..options };
+        let contents = Contents::from(import);
         let [dry_result, result] = [true, false].map(|dry_run| {
-            let (changes, options) = (import.changes.clone(), options.clone());
+            let (contents, options) = (contents.clone(), options.clone());
             let context = EditContext { dry_run, ..EditContext::default() };
-            let result = self.editor.edit_list(context, move |sources| sources.publish_manually(changes, &options));
+            let result = self.editor.edit_list(context, move |sources| sources.publish_manually(contents, &options));
             result.map(|(report, _)| PublishReport { version: 0, ..report }).map_err(|failure| failure.to_string())
         });
         assert_eq!(dry_result, result);
@@ -177,8 +254,16 @@ impl Publisher {
         self.writer.0.lock().unwrap().table.iter_records().collect()
     }
 
+    fn get_kind(&self, expression: &str) -> Option<RecordKind> {
+        self.writer.0.lock().unwrap().table.get_record(&hash_expression(expression)).map(|record| record.kind())
+    }
+
     pub fn is_listed(&self, expression: &str) -> bool {
-        self.writer.0.lock().unwrap().table.get_record(&hash_expression(expression)).is_some()
+        matches!(self.get_kind(expression), Some(RecordKind::Threat(_)))
+    }
+
+    pub fn has_exception(&self, expression: &str) -> bool {
+        self.get_kind(expression) == Some(RecordKind::Exception)
     }
 
     #[track_caller]
@@ -208,11 +293,4 @@ pub fn create_samples() -> Vec<String> {
         format_lines("# title\n", "", "", "# END 16 entries\n"),
         format_lines("[\n", "\"", "\",", "\"0.ex\"]\n"),
     ]
-}
-
-/// Returns whether the first `offset` bytes of `text` could also be a complete file that lacks at most five entries.
-pub fn is_plausible_edit(text: &str, offset: usize) -> bool {
-    let (prefix, rest) = text.split_at(offset);
-    let has_end_marker = text.contains("END") || text.starts_with('[');
-    !has_end_marker && prefix.ends_with(['\r', '\n']) && rest.trim().lines().count() <= 5
 }

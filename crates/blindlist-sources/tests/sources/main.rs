@@ -1,11 +1,14 @@
 //! Operations on a list and its metadata, without a cluster.
 
-mod ambiguous_files;
 mod editor;
 mod entry_model;
+mod exceptions;
 mod feed_faults;
+mod file_model;
 mod harness;
-mod narrower_entries;
 mod operations;
 mod publications;
+mod releases;
+mod rollback;
+mod search;
 mod watched_feeds;

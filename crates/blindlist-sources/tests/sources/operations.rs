@@ -8,7 +8,7 @@ use blindlist_url::hash_expression;
 use proptest::collection::{btree_map, vec};
 use proptest::prelude::*;
 
-use crate::harness::create_options;
+use crate::harness::{create_bare_target, create_contents, create_options};
 
 /// The threat type of each expression.
 type Contents = BTreeMap<String, ThreatType>;
@@ -44,18 +44,22 @@ impl List {
     }
 
     fn open_sources(&self) -> Sources<'_> {
-        let mut sources = Sources::open(&self.table, None, &self.metadata, &self.popular_hosts).unwrap();
+        let mut sources = Sources::open(&self.table, None, &self.metadata, &self.popular_hosts, 0).unwrap();
         for (changes, metadata_changes) in self.pending_updates.clone() {
-            sources.apply_update(Update { changes, metadata_changes, ..Update::default() }).unwrap();
+            sources.apply_operation(|_| Ok((Update { changes, metadata_changes, ..Update::default() }, ()))).unwrap();
         }
         sources
     }
 
+    fn run_query<T>(&self, query: impl FnOnce(&Sources<'_>) -> Result<T, SourceError>) -> Result<T, SourceError> {
+        Ok(self.open_sources().apply_operation(|sources| Ok((Update::default(), query(sources)?)))?.1)
+    }
+
     fn apply_operation(
         &mut self,
-        operation: impl FnOnce(Sources<'_>) -> Result<Update, SourceError>,
+        operation: impl FnOnce(&Sources<'_>) -> Result<Update, SourceError>,
     ) -> Result<(), SourceError> {
-        let update = operation(self.open_sources())?;
+        let update = self.run_query(operation)?;
         self.pending_updates.push((update.changes, update.metadata_changes));
         Ok(())
     }
@@ -63,7 +67,7 @@ impl List {
     /// Saves the pending updates as one version. While it is staged, queries must see the previous one.
     fn save_version(&mut self) {
         let run_queries = |table: &Table, staged| {
-            let sources = Sources::open(table, staged, &self.metadata, &self.popular_hosts).unwrap();
+            let sources = Sources::open(table, staged, &self.metadata, &self.popular_hosts, 0).unwrap();
             let entries: Vec<_> = (0..12).map(|index| sources.find_sources(&format!("host-{index}.example"))).collect();
             format!("{entries:?} {:?}", sources.count_entries())
         };
@@ -80,10 +84,13 @@ impl List {
     fn update_feeds(&mut self, create_action: fn(ParsedFile) -> FeedAction, feeds: &[(&str, Contents)]) -> Vec<String> {
         let mut batch = FeedBatch::default();
         for (name, contents) in feeds {
-            let changes = create_upserts(contents);
-            batch.add_feed(name.to_string(), create_action(ParsedFile::new(&changes)), &changes);
+            batch.add_feed(
+                name.to_string(),
+                create_action(ParsedFile::default()),
+                create_contents(create_upserts(contents)),
+            );
         }
-        let (update, refusals) = self.open_sources().update_feeds(&batch).unwrap();
+        let (update, refusals) = self.run_query(|sources| sources.update_feeds(&batch)).unwrap();
         self.apply_operation(|_| Ok(update)).unwrap();
         refusals.into_keys().collect()
     }
@@ -93,7 +100,10 @@ impl List {
     }
 
     fn publish_manually(&mut self, mode: ManualMode, changes: Vec<Change>) {
-        self.apply_operation(|sources| Ok(sources.publish_manually(changes, &create_options(mode))?.0)).unwrap();
+        self.apply_operation(|sources| {
+            Ok(sources.publish_manually(create_contents(changes), &create_options(mode))?.0)
+        })
+        .unwrap();
     }
 
     #[track_caller]
@@ -164,7 +174,14 @@ impl Model {
             Operation::Import(feed, contents) => {
                 list.update_feeds(FeedAction::Import, &[(&feed.to_string(), contents.clone())]);
                 let (accepted_count, kept) = self.feeds.entry(feed).or_default();
-                if contents.len() + 5 >= *accepted_count {
+                let is_error_response =
+                    contents.len() == 1 && *accepted_count > 10 && !contents.keys().any(|key| kept.contains_key(key));
+                if is_error_response {
+                    return;
+                }
+                if kept.keys().filter(|key| !contents.contains_key(*key)).count() <= 5
+                    && contents.len() + 5 >= *accepted_count
+                {
                     kept.clear();
                     *accepted_count = contents.len();
                 }
@@ -216,7 +233,7 @@ proptest! {
             for operations in operations.chunks(operations_per_version) {
                 operations.iter().for_each(|operation| model.apply_operation(&mut list, operation.clone()));
                 list.expect_contents(&model.compute_contents());
-                assert_eq!(list.open_sources().count_entries().unwrap().unattributed, 0);
+                assert_eq!(list.run_query(|sources| sources.count_entries()).unwrap().unattributed, 0);
             }
         }
     }
@@ -226,7 +243,8 @@ proptest! {
 fn rollback_lasts_until_the_feeds_agree_or_are_reset() {
     let mut list = List::new(100);
     list.set_feed("feed", "kept.test/ bad-1.test/ bad-2.test/");
-    list.publish_manually(ManualMode::Rollback, create_upserts(&parse_contents("kept.test/ old-1.test/ old-2.test/")));
+    let target = create_bare_target("kept.test\nold-1.test\nold-2.test\n");
+    list.apply_operation(|sources| Ok(sources.restore_version(&target, true)?.0)).unwrap();
     list.set_feed("feed", "kept.test/ bad-1.test/ bad-2.test/ new.test/");
     list.expect_entries("kept.test/ old-1.test/ old-2.test/ new.test/");
     list.set_feed("feed", "old-1.test/ bad-2.test/");
@@ -255,7 +273,7 @@ fn unattributed_record_stays_until_a_feed_lists_and_drops_it() {
     list.apply_operation(|_| Ok(Update { changes, ..Update::default() })).unwrap();
     list.save_version();
     list.set_feed("feed", "seed-1.test/");
-    assert_eq!(list.open_sources().count_entries().unwrap().unattributed, 1);
+    assert_eq!(list.run_query(|sources| sources.count_entries()).unwrap().unattributed, 1);
     list.set_feed("feed", "new.test/");
     list.expect_entries("seed-2.test/ new.test/");
 }
@@ -267,20 +285,6 @@ fn feed_that_overfills_the_list_is_refused_alone() {
     let feeds = [("large", parse_contents("b.test/ c.test/ d.test/ e.test/")), ("small", parse_contents("f.test/"))];
     assert_eq!(list.update_feeds(FeedAction::Import, &feeds), ["large"]);
     list.expect_entries("a.test/ f.test/");
-}
-
-#[test]
-fn parent_of_an_allowlisted_url_is_held_until_that_url_is_disallowed() {
-    let (mut list, urls) = (List::new(100), ["https://www.site.test/page?a=1".to_owned()]);
-    list.apply_operation(|sources| Ok(sources.allow_urls(&urls)?.0)).unwrap();
-    list.set_feed("feed", "site.test/ site.test/other");
-    list.publish_manually(ManualMode::Update, create_upserts(&parse_contents("www.site.test/page")));
-    list.expect_entries("site.test/other");
-    let error = list.apply_operation(|sources| sources.accept_entry("site.test")).unwrap_err();
-    assert!(matches!(error, SourceError::CoversAllowlisted { .. }), "{error}");
-    list.apply_operation(|sources| sources.disallow_urls(&urls)).unwrap();
-    list.expect_entries("site.test/ site.test/other");
-    assert_eq!(list.open_sources().list_held_entries(), []);
 }
 
 #[test]
@@ -310,6 +314,6 @@ fn removal_of_a_damaged_record_makes_the_publisher_verify_it() {
     }
     let list = List::new(100);
     let sources = list.open_sources();
-    sources.publish_manually(Vec::new(), &create_options(ManualMode::Replace)).unwrap();
+    sources.publish_manually(Default::default(), &create_options(ManualMode::Replace)).unwrap();
     assert!(sources.into_update().reads_whole_table);
 }

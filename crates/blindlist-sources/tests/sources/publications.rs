@@ -1,10 +1,9 @@
 //! Manual publications under the guard, and the arguments of `allow`.
 
-use blindlist_feed::{ImportMode, ImportOptions, import_readers};
-use blindlist_sources::{EditContext, ManualMode, ManualOptions, SizeOverrides, Update};
+use blindlist_sources::{EditContext, ManualMode, ManualOptions, RollbackTarget, SizeOverrides, Update};
 use blindlist_table::{Change, Record, ThreatType};
 
-use crate::harness::{Publisher, create_options, create_samples, format_hosts, parse_records};
+use crate::harness::{Publisher, create_contents, create_options, create_samples, format_hosts, parse_records};
 
 fn create_publisher(contents: &str) -> Publisher {
     let publisher = Publisher::new();
@@ -20,15 +19,12 @@ fn format_array(count: usize) -> String {
 fn replacement_is_refused_for_a_large_fall_or_rise() {
     for (previous_count, contents, expected) in [
         (1000, format_hosts("b", 0..1), "shrink from 1000 to 1 "),
-        (2000, format_hosts("a", 0..1799), "shrink from 2000 to 1799"),
-        (2000, format_hosts("a", 0..1994), "shrink"),
-        (2000, format_hosts("b", 0..1) + &format_hosts("a", 0..1800), "shrink"),
+        (2000, format_hosts("a", 0..1599), "shrink from 2000 to 1599"),
         (2000, format_hosts("a", 200..2000), ""),
         (1000, format_hosts("b", 0..799), "shrink from 1000 to 799"),
-        (1000, format_hosts("b", 0..800), "shrink"),
-        (1000, format_hosts("b", 0..995), ""),
-        (1000, format_array(800), ""),
-        (1000, format_array(799), "shrink"),
+        (1000, format_hosts("b", 0..800), ""),
+        (1000, format_array(500), ""),
+        (1000, format_array(499), "shrink"),
         (100, format_hosts("a", 0..1), ""),
         (3, "# END 0 entries\n".to_owned(), "shrink from 3 to 0"),
         (100, format_hosts("a", 0..9000), ""),
@@ -53,10 +49,10 @@ fn replacement_is_refused_for_a_large_fall_or_rise() {
 }
 
 #[test]
-fn rolling_window_may_shrink_unless_it_is_a_prefix() {
+fn rolling_window_may_shrink_unless_it_becomes_empty() {
     let publisher = create_publisher(&format_hosts("a", 0..1000));
     let options = ManualOptions { is_rolling_window: true, ..create_options(ManualMode::Replace) };
-    assert!(publisher.publish_text(format_hosts("a", 0..500), options.clone()).is_err());
+    assert!(publisher.publish_text("# END 0 entries\n", options.clone()).is_err());
     assert_eq!(publisher.publish_text(format_hosts("a", 999..1001), options).unwrap().removed, 999);
 }
 
@@ -150,45 +146,25 @@ fn allow_and_its_removal_apply_to_both_readings_of_a_defanged_path() {
 }
 
 #[test]
-fn cut_with_additions_is_refused_although_another_file_has_its_former_end() {
-    let last_host = format_hosts("a", 2099..2100);
-    for other in [last_host.clone() + &format_hosts("b", 0..7000), format_hosts("b", 0..7000) + &last_host] {
-        for (indices, is_accepted) in [(990..1600, false), (990..995, false), (1100..2100, true), (1100..2200, true)] {
-            let publisher = Publisher::new();
-            let publish_files = |contents: String| {
-                let readers = [("a.txt", contents.as_bytes()), ("b.txt", other.as_bytes())];
-                let import =
-                    import_readers(readers, &ImportOptions::new(ImportMode::Replace, 10_000), &|_| {}).unwrap();
-                let files = import.files.iter().map(Into::into).collect();
-                let options = ManualOptions { files, ..create_options(ManualMode::Replace) };
-                publisher.editor.edit_list(EditContext::default(), move |sources| {
-                    sources.publish_manually(import.changes, &options)
-                })
-            };
-            publish_files(format_hosts("a", 1000..2100)).unwrap();
-            assert_eq!(publish_files(format_hosts("a", indices.clone())).is_ok(), is_accepted, "indices={indices:?}");
-        }
-    }
-}
-
-#[test]
 fn record_with_a_reserved_hash_from_an_earlier_release_is_removed_and_cannot_return() {
     let upsert = Change::Upsert(Record::new([u8::MAX; 32], ThreatType::Other, "").unwrap());
     let kept = Change::Upsert(parse_records(b"a.example\n").pop_first().unwrap());
-    for (mode, changes) in [
-        (ManualMode::Update, vec![Change::Delete(upsert.hash())]),
-        (ManualMode::Replace, vec![kept.clone()]),
-        (ManualMode::Rollback, vec![kept.clone(), upsert.clone()]),
-    ] {
-        let (publisher, update) =
-            (Publisher::new(), Update { changes: vec![kept.clone(), upsert.clone()], ..Update::default() });
-        publisher.editor.edit_list(EditContext::default(), |_| Ok((update, ()))).unwrap();
+    for mode in [Some(ManualMode::Update), Some(ManualMode::Replace), None] {
+        let (publisher, records) = (Publisher::new(), vec![kept.clone(), upsert.clone()]);
+        let update = Update { changes: records.clone(), ..Update::default() };
+        publisher.edit_list(|_| Ok(update)).unwrap();
         let publish_changes = |mode, changes| {
-            publisher.editor.edit_list(EditContext::default(), move |sources| {
-                sources.publish_manually(changes, &create_options(mode))
+            publisher.edit_list(move |sources| {
+                Ok(sources.publish_manually(create_contents(changes), &create_options(mode))?.0)
             })
         };
-        publish_changes(mode, changes).unwrap();
+        match mode {
+            Some(ManualMode::Update) => {
+                _ = publish_changes(ManualMode::Update, vec![Change::Delete(upsert.hash())]).unwrap()
+            }
+            Some(mode) => _ = publish_changes(mode, vec![kept.clone()]).unwrap(),
+            None => drop(publisher.restore_version(RollbackTarget::new(&records, None).unwrap(), None)),
+        }
         assert!(
             publish_changes(ManualMode::Update, vec![upsert.clone()]).unwrap_err().to_string().contains("reserved")
         );

@@ -1,10 +1,11 @@
 //! `allow`: the publisher's allowlist.
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Result, ensure};
 use blindlist_api::publisher_api::{AllowResult, Command, send_command};
 
 use super::publisher_client::{WriteArguments, check_url_arguments};
-use crate::output::{print_json, print_line, print_progress};
+use super::search::describe_unsearchable_entries;
+use crate::output::{escape_text, print_json, print_line, print_progress};
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -17,12 +18,15 @@ pub struct Arguments {
     /// Print the allowlist, one expression per line
     #[arg(long, conflicts_with_all = ["remove", "urls", "dry_run"])]
     list: bool,
+    /// Succeed although entries that came as bare hashes may be below a host or directory
+    #[arg(long, conflicts_with_all = ["remove", "list"])]
+    ignore_hash_entries: bool,
     /// The URLs or hosts that must not be listed
     #[arg(value_name = "URL", required_unless_present = "list")]
     urls: Vec<String>,
 }
 
-pub fn run(Arguments { write, remove, list, urls }: Arguments) -> Result<()> {
+pub fn run(Arguments { write, remove, list, ignore_hash_entries, urls }: Arguments) -> Result<()> {
     if list {
         return write.publisher.run_query::<Vec<String>>(&Command::GetAllowlist)?.iter().try_for_each(print_line);
     }
@@ -40,14 +44,22 @@ pub fn run(Arguments { write, remove, list, urls }: Arguments) -> Result<()> {
         ));
     }
     print_json(&summary)?;
-    let still_listed = &summary.result.still_listed;
-    ensure!(
-        still_listed.is_empty(),
-        "narrower entries stay listed; to unlist them, pass them too: {}",
-        still_listed.join(" ")
-    );
-    if let Some(error) = &summary.result.search_error {
-        bail!("the request has succeeded, but narrower entries may stay listed: {error}");
+    let AllowResult { still_listed, unsearchable_count, search_error, .. } = summary.result;
+    let outcome = if dry_run { "the request would succeed" } else { "the request has succeeded" };
+    let mut causes = Vec::from_iter(search_error.map(|error| format!("narrower entries may stay listed: {error}")));
+    if unsearchable_count > 0 && !ignore_hash_entries {
+        let cause = describe_unsearchable_entries(unsearchable_count);
+        causes.push(format!(
+            "narrower entries may stay listed: {cause}; pass the blocked URLs, or --ignore-hash-entries"
+        ));
     }
+    if !still_listed.is_empty() {
+        let entries = escape_text(&still_listed.join(" "));
+        causes.push(format!(
+            "{} narrower entries stay listed; to unlist them, pass them too: {entries}",
+            still_listed.len()
+        ));
+    }
+    ensure!(causes.is_empty(), "{outcome}, but {}", causes.join("; and "));
     Ok(())
 }

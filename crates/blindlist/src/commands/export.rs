@@ -14,7 +14,8 @@ use blindlist_deploy::{StoreDirectories, confirm_newest_version};
 use blindlist_protocol::{Operator, Trust};
 use blindlist_runtime::read_clock;
 use blindlist_server::verify_seed_file;
-use blindlist_table::{Table, ThreatType};
+use blindlist_sources::{Provenance, ProvenanceReader};
+use blindlist_table::{Record, RecordKind, Table, ThreatType};
 use serde::{Deserialize, Serialize};
 
 use super::feed_state_file::write_feed_state;
@@ -68,14 +69,33 @@ pub struct Arguments {
     /// Also write the state of the feeds and the allowlist to this file, for `init seed --feed-state`
     #[arg(long, value_name = "FILE", conflicts_with = "seed_file")]
     feed_state: Option<PathBuf>,
+    /// Add each record's url, sources and first_listed; `publish` reads that output
+    #[arg(long, conflicts_with = "seed_file")]
+    urls: bool,
 }
 
 #[derive(Serialize, Deserialize)]
 pub struct ExportLine<'a> {
     #[serde(with = "hex")]
     pub hash: [u8; 32],
-    pub threat_type: ThreatType,
+    /// `None` for an exception.
+    pub threat_type: Option<ThreatType>,
     pub detail: Cow<'a, str>,
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub exception: bool,
+    #[serde(flatten, skip_deserializing)]
+    provenance: Option<Provenance>,
+}
+
+impl ExportLine<'_> {
+    pub fn to_record(&self) -> Result<Record> {
+        let kind = if self.exception {
+            RecordKind::Exception
+        } else {
+            self.threat_type.context("threat_type is missing")?.into()
+        };
+        Ok(Record::new(self.hash, kind, &self.detail)?)
+    }
 }
 
 /// The start of a seed file of any format version.
@@ -99,7 +119,10 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
             if let Some(path) = &arguments.feed_state {
                 write_feed_state(path, &contents).with_context(|| format!("cannot write {}", path.display()))?;
             }
-            print_records(&contents.table)?;
+            print_records(
+                &contents.table,
+                arguments.urls.then(|| ProvenanceReader::new(&contents.metadata)).transpose()?,
+            )?;
             contents.version.manifest().clone()
         }
     };
@@ -107,19 +130,21 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
     Ok(ExitCode::SUCCESS)
 }
 
-fn print_records(table: &Table) -> Result<()> {
+fn print_records(table: &Table, mut reader: Option<ProvenanceReader<'_>>) -> Result<()> {
     let mut records: Vec<_> = table.iter_records().collect();
     records.sort_unstable();
     let mut output = BufWriter::new(std::io::stdout().lock());
-    let result = records.iter().try_for_each(|record| {
+    for record in &records {
         let line = ExportLine {
             hash: record.hash(),
-            threat_type: record.threat_type().expect("sources hold no exceptions"),
+            threat_type: record.threat_type(),
             detail: record.detail().into(),
+            exception: record.kind() == RecordKind::Exception,
+            provenance: reader.as_mut().map(|reader| reader.describe_record(record)).transpose()?,
         };
-        write_message(&mut output, &line)
-    });
-    result.and_then(|()| output.flush()).map_err(convert_output_error)
+        write_message(&mut output, &line).map_err(convert_output_error)?;
+    }
+    output.flush().map_err(convert_output_error)
 }
 
 pub fn is_seed_file(path: &Path) -> Result<bool> {

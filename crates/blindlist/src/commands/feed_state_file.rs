@@ -10,7 +10,7 @@ use anyhow::{Context, Result, ensure};
 use blindlist_deploy::durable_file::{PUBLIC_MODE, replace_file};
 use blindlist_protocol::{Digest, encode};
 use blindlist_server::SavedContents;
-use blindlist_table::{Metadata, ThreatType};
+use blindlist_table::{Metadata, Record};
 
 const HEADER_PREFIX: &[u8] = b"blindlist feed state ";
 const DAMAGE_MESSAGE: &str = "it is truncated or corrupt";
@@ -23,8 +23,8 @@ pub struct RecordSummary {
 }
 
 impl RecordSummary {
-    pub fn add_record(&mut self, hash: [u8; 32], threat_type: ThreatType, detail: &str) {
-        let digest = Digest::compute(&encode(&(hash, threat_type, detail)));
+    pub fn add_record(&mut self, record: &Record) {
+        let digest = Digest::compute(&encode(&(record.hash(), record.kind().code() - 1, record.detail())));
         self.digest.iter_mut().zip(digest.0).for_each(|(byte, other)| *byte ^= other);
         self.record_count += 1;
     }
@@ -37,9 +37,7 @@ pub fn write_feed_state(path: &Path, contents: &SavedContents) -> Result<()> {
         "it exists and is not a feed state file"
     );
     let (mut summary, metadata) = (RecordSummary::default(), &contents.metadata);
-    contents.table.iter_records().for_each(|record| {
-        summary.add_record(record.hash(), record.threat_type().expect("sources hold no exceptions"), record.detail())
-    });
+    contents.table.iter_records().for_each(|record| summary.add_record(&record));
     let (record_count, digest) = (summary.record_count.to_le_bytes(), metadata.compute_digest());
     let bytes = [HEADER_PREFIX, b"2\n", &record_count, &summary.digest, &digest, &metadata.encode()].concat();
     Ok(replace_file(path, &bytes, PUBLIC_MODE)?)

@@ -30,11 +30,11 @@ pub enum Command {
         #[arg(required = true, value_name = "URL")]
         urls: Vec<String>,
     },
-    /// Accept a feed's held, outdated or empty file, or remove the entries of a feed whose file is missing
+    /// Accept a feed's held, outdated, rolled back or empty file, or remove the entries of a feed whose file is missing
     Accept {
         #[command(flatten)]
         write: WriteArguments,
-        /// The file name of the feed
+        /// The file name of the feed, or feeds.toml for the settings
         feed: String,
     },
     /// List a held entry, which covers the whole of a popular site
@@ -88,14 +88,14 @@ fn print_status(status: &SourcesStatus) -> Result<()> {
     for (name, feed) in
         status.report.feeds.iter().filter(|(name, feed)| *name != FEED_DIRECTORY_NAME || feed.fault.is_some())
     {
-        let notice = feed.notice.as_ref().map(|notice| format!("ok, but it {notice}"));
-        print_row(name, &feed.entry_count.to_string(), feed.fault.as_deref().or(notice.as_deref()).unwrap_or("ok"))?;
+        print_row(name, &feed.entry_count.to_string(), feed.fault.as_deref().unwrap_or("ok"))?;
+        feed.columns.iter().try_for_each(|columns| print_row("", "", columns))?;
     }
     status.report.held_entries.iter().try_for_each(|held| print_line(format_args!("held: {held}")))?;
-    let EntryCounts { manual, deleted, temporary, unattributed, allowlisted } = status.entry_counts;
+    let EntryCounts { manual, deleted, temporary, unattributed, allowlisted, exceptions } = status.entry_counts;
     print_line(format_args!(
         "other entries: {manual} published manually, {deleted} deleted manually, {allowlisted} allowlisted, \
-         {temporary} changed by a rollback or replacement, {unattributed} unattributed"
+         {temporary} changed by a rollback or replacement, {unattributed} unattributed, {exceptions} exceptions"
     ))
 }
 
@@ -103,7 +103,13 @@ fn print_sources(sources: &UrlSources) -> Result<()> {
     let suffix = if sources.entries.is_empty() { ": no entry" } else { "" };
     print_line(format_args!("{}{suffix}", escape_text(&sources.url)))?;
     for entry in &sources.entries {
-        let state = if entry.is_listed { "LISTED" } else { "not listed" };
+        let state = if entry.is_listed {
+            "LISTED"
+        } else if entry.is_exception {
+            "exception"
+        } else {
+            "not listed"
+        };
         print_line(escape_text(&format!("  {state:<10}  {}  {}", entry.expression, describe_entry(entry))))?;
     }
     Ok(())
@@ -120,5 +126,8 @@ fn describe_entry(entry: &EntrySources) -> String {
         entry.feeds.iter().map(|listing| format!("{} ({})", listing.feed, listing.threat_type)).collect();
     notes.extend(decision.into_iter().chain(entry.is_allowlisted.then_some("allowlisted")).map(str::to_owned));
     notes.extend(held.map(|held| format!("held: {held}")));
-    if notes.is_empty() { "unattributed".to_owned() } else { notes.join("; ") }
+    notes.extend(entry.exception_sources.iter().map(|source| format!("exception of {source}")));
+    notes.extend(notes.is_empty().then(|| "unattributed".to_owned()));
+    notes.extend(entry.first_listed.as_ref().map(|time| format!("first listed {time}")));
+    notes.join("; ")
 }

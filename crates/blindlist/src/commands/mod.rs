@@ -20,7 +20,9 @@ mod plan;
 mod publish;
 mod publisher_client;
 mod resize;
+mod rollback;
 mod rolling_restart;
+mod search;
 mod selection;
 mod spec;
 mod status;
@@ -47,9 +49,11 @@ pub enum Command {
     /// Replace or update the list
     Publish(publish::Arguments),
     /// Publish a new version with the contents of an earlier one
-    Rollback(publish::RollbackArguments),
+    Rollback(rollback::Arguments),
     /// Unlist false positives, and keep them unlisted whatever the feeds say
     Allow(allow::Arguments),
+    /// Print the entries on a host or below it, with their sources
+    Search(search::Arguments),
     /// Show which feeds list a URL, and resolve faults of the watched feed directory
     #[command(subcommand)]
     Feeds(feeds::Command),
@@ -98,7 +102,8 @@ impl Command {
             Self::Tools(command) => tools::run(command),
             Self::Check(arguments) => check::run(arguments),
             Self::Publish(arguments) => publish::run(arguments),
-            Self::Rollback(arguments) => publish::run_rollback(arguments),
+            Self::Rollback(arguments) => rollback::run(arguments).map(succeed),
+            Self::Search(arguments) => search::run(arguments).map(succeed),
             Self::Allow(arguments) => allow::run(arguments).map(succeed),
             Self::Feeds(command) => feeds::run(command),
             Self::Resize(arguments) => resize::run(arguments).map(succeed),

@@ -1,26 +1,24 @@
-//! `publish` and `rollback`: new versions through the publisher's local API.
+//! `publish`: a new version through the publisher's local API.
 
 use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::Result;
-use blindlist_api::publisher_api::{GuardInput, PublicationResult, RequestHeader, send_publication};
-use blindlist_deploy::StoreDirectories;
+use blindlist_api::publisher_api::{GuardInput, Publication, PublicationResult, RequestHeader, send_publication};
 use blindlist_feed::{FileSummary, ImportMode, SkippedEntry};
-use blindlist_sources::{HoldCause, ManualMode, ParentIndex, RollbackState, SizeOverrides};
+use blindlist_sources::{HoldCause, Omissions, SizeOverrides, create_exception};
 use blindlist_table::Change;
 use serde::Serialize;
 
-use super::publisher_client::{PublisherClient, Summary, WriteArguments};
+use super::publisher_client::{Summary, WriteArguments};
 use crate::import::{ImportArguments, MAX_SHOWN_ENTRIES, import_with_progress};
-use crate::launcher::LocalCluster;
 use crate::output::{escape_text, print_json, print_progress};
 
-/// The arguments of both commands.
+/// The arguments of `publish` and `rollback`.
 #[derive(clap::Args)]
-struct CommonArguments {
+pub struct PublicationArguments {
     #[command(flatten)]
-    write: WriteArguments,
+    pub write: WriteArguments,
     /// List entries that cover the whole of a popular site, such as google.com/, instead of leaving them out
     #[arg(long)]
     allow_popular_sites: bool,
@@ -46,7 +44,7 @@ impl SizeArguments {
 #[derive(clap::Args)]
 pub struct Arguments {
     #[command(flatten)]
-    common: CommonArguments,
+    common: PublicationArguments,
     /// Apply the files as changes instead of replacing the list
     #[arg(long, conflicts_with_all = ["allow_shrink", "allow_growth"])]
     update: bool,
@@ -62,18 +60,6 @@ pub struct Arguments {
     files: Vec<PathBuf>,
 }
 
-#[derive(clap::Args)]
-pub struct RollbackArguments {
-    #[command(flatten)]
-    common: CommonArguments,
-    /// The saved version whose contents the new version gets
-    #[arg(long, value_name = "N")]
-    to: u64,
-    /// A store's data directory, or a copy of it, that holds that version; required with --config
-    #[arg(long, value_name = "DIR", required_unless_present = "dir")]
-    store_directory: Option<PathBuf>,
-}
-
 #[derive(Serialize)]
 struct ImportSummary<'a> {
     #[serde(flatten)]
@@ -84,45 +70,40 @@ struct ImportSummary<'a> {
     skipped_entries: &'a [SkippedEntry],
 }
 
-impl CommonArguments {
-    /// Publishes `changes` in `mode`, and names the additions that the publisher leaves out.
-    fn submit_changes(
-        &self,
-        client: &PublisherClient,
-        mode: ManualMode,
-        guard: Option<GuardInput>,
-        changes: &[Change],
-        rollback_state: Option<&[u8]>,
-        parent_index: ParentIndex,
-    ) -> Result<Summary<PublicationResult>> {
-        let index = parent_index.encode();
-        drop(parent_index);
-        let header = RequestHeader {
-            replace: mode != ManualMode::Update,
+impl PublicationArguments {
+    /// Returns the header of an update with `changes`.
+    pub fn create_header(&self, changes: &[Change]) -> RequestHeader {
+        RequestHeader {
             dry_run: self.write.dry_run,
             change_count: changes.len() as u64,
-            rollback: mode == ManualMode::Rollback,
-            state_size: rollback_state.map(|state| state.len() as u64),
-            parent_index_size: Some(index.len() as u64).filter(|size| *size > 0),
             hold_popular_sites: !self.allow_popular_sites,
-            guard,
-        };
-        let state = [rollback_state.unwrap_or_default(), &index].concat();
-        let send = || send_publication(&client.socket, &header, changes, &state, client.timeout);
-        let summary = client.write_version(header.dry_run, send, |result| result.report)?;
-        let blocked = &summary.result.blocked;
-        let held = blocked.held.iter().map(|held| match held.cause {
-            HoldCause::PopularSite => format!("{held}; pass --allow-popular-sites to list it"),
-            HoldCause::CoversAllowlisted(_) => held.to_string(),
-        });
-        let allowlisted = blocked.allowlisted.iter().map(|expression| format!("{expression} is on the allowlist"));
-        for cause in held.chain(allowlisted).take(MAX_SHOWN_ENTRIES) {
-            print_progress(format_args!("warning: not listed: {}", escape_text(&cause)));
+            ..RequestHeader::default()
         }
-        if let Some(notice) = &blocked.notice {
-            print_progress(format_args!("warning: the publication {notice}"));
-        }
-        Ok(summary)
+    }
+}
+
+/// Names on stderr what the publisher has left out.
+pub fn print_omissions(omissions: &Omissions) {
+    let held = omissions.held.iter().map(|held| match held.cause {
+        HoldCause::PopularSite => format!("{held}; pass --allow-popular-sites to list it"),
+        HoldCause::CoversAllowlisted(_) => held.to_string(),
+    });
+    let allowlisted = omissions.allowlisted.iter().map(|expression| format!("{expression} is on the allowlist"));
+    for cause in held.chain(allowlisted).take(MAX_SHOWN_ENTRIES) {
+        print_progress(format_args!("warning: not listed: {}", escape_text(&cause)));
+    }
+    for expression in omissions.omitted_exceptions.iter().take(MAX_SHOWN_ENTRIES) {
+        print_progress(format_args!(
+            "warning: the exception {} has no effect while no published entry covers it, or a feed lists it; `allow` \
+             overrides every source",
+            escape_text(expression)
+        ));
+    }
+    if omissions.deferred_expressions > 0 {
+        let count = omissions.deferred_expressions;
+        print_progress(format_args!(
+            "warning: {count} entries are still bare hashes; repeat the command to add more URLs"
+        ));
     }
 }
 
@@ -131,51 +112,34 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
     let mode = if arguments.update { ImportMode::Update } else { ImportMode::Replace };
     let mut options = arguments.import.create_options(mode, client.read_table_size()?.max_records);
     options.allow_empty = arguments.allow_empty;
-    let import = import_with_progress(&arguments.files, &options)?;
-    let mut files = arguments.import.describe_endings(&import);
-    if arguments.update {
-        // An update replaces no former end.
-        for file in &mut files {
-            (file.last_entries, file.entry_count, file.has_trailer) = (Vec::new(), None, false);
-        }
-    }
+    let mut import = import_with_progress(&arguments.files, &options)?;
     let guard = GuardInput {
         accept_size: false,
         size_overrides: arguments.size.get_overrides(),
         rolling_window: options.settings.rolling_window,
-        files,
+        files: arguments.import.describe_endings(&import),
     };
-    let mode = if arguments.update { ManualMode::Update } else { ManualMode::Replace };
-    let parent_index = ParentIndex::new(import.parent_tags);
+    for exception in import.exceptions.drain(..) {
+        import.changes.push(Change::Upsert(create_exception(exception.hash)));
+        import.expressions.push(exception.expression);
+    }
+    let header = RequestHeader {
+        replace: !arguments.update,
+        expressions: true,
+        guard: Some(guard),
+        ..arguments.common.create_header(&import.changes)
+    };
+    let publication =
+        Publication { header: &header, changes: &import.changes, expressions: &import.expressions, state: &[] };
+    let send = || send_publication::<PublicationResult>(&client.socket, &publication, client.timeout);
+    let summary = client.write_version(header.dry_run, send, |result| result.report)?;
+    print_omissions(&summary.result.omissions);
     print_json(&ImportSummary {
-        summary: arguments.common.submit_changes(&client, mode, Some(guard), &import.changes, None, parent_index)?,
+        summary,
         skipped: import.skipped_count,
         duplicates: import.duplicate_count,
         files: &import.files,
         skipped_entries: &import.skipped,
     })?;
-    Ok(ExitCode::SUCCESS)
-}
-
-pub fn run_rollback(arguments: RollbackArguments) -> Result<ExitCode> {
-    let publisher = &arguments.common.write.publisher;
-    let client = publisher.find_publisher()?;
-    let stores = match (arguments.store_directory, &publisher.dir) {
-        (None, Some(directory)) => LocalCluster::open(directory)?.get_store_directories(None)?,
-        (directory, _) => StoreDirectories { paths: Vec::from_iter(directory), trust: client.trust.clone() },
-    };
-    let contents = stores.read_contents(Some(arguments.to))?;
-    let state = RollbackState::new(&contents.table, &contents.metadata)?.encode();
-    let changes: Vec<_> = contents.table.iter_records().map(Change::Upsert).collect();
-    let parent_index = ParentIndex::from_metadata(&contents.metadata)?;
-    drop(contents);
-    print_json(&arguments.common.submit_changes(
-        &client,
-        ManualMode::Rollback,
-        None,
-        &changes,
-        Some(&state),
-        parent_index,
-    )?)?;
     Ok(ExitCode::SUCCESS)
 }

@@ -51,6 +51,7 @@ pub struct Summary<T> {
 /// A publisher on this machine.
 pub struct PublisherClient {
     pub socket: PathBuf,
+    pub data_directory: PathBuf,
     pub trust: Trust,
     pub timeout: Duration,
     #[cfg(feature = "tools")]
@@ -80,6 +81,7 @@ impl PublisherArguments {
         let section = file.publisher.with_context(|| format!("{} lacks the [publisher] section", path.display()))?;
         Ok(PublisherClient {
             socket: section.api_socket,
+            data_directory: file.data_directory,
             trust: Trust::new(&read_toml::<TrustAnchors>(&file.trust_file)?)?,
             timeout: Duration::from_secs(self.timeout),
             #[cfg(feature = "tools")]

@@ -1,15 +1,20 @@
 //! The publisher process: its node, its local API and its watched directory.
 
+use std::fs;
+use std::path::Path;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
 use blindlist_api::management::{Health, NotReadyCause};
 use blindlist_deploy::config::NodeFile;
+use blindlist_deploy::durable_file::{PUBLIC_MODE, replace_file};
 use blindlist_deploy::reports::RoleReport;
 use blindlist_feed::{ImportMode, ImportOptions};
 use blindlist_protocol::{FileId, NodeConfig, NodeSecret, Role};
-use blindlist_runtime::{FileDisk, Now, Priority, ThreadExecutor, lock, lower_thread_priority, read_clock};
+use blindlist_runtime::{
+    FileDisk, Now, OsRandom, Priority, Random, ThreadExecutor, lock, lower_thread_priority, read_clock,
+};
 use blindlist_server::{KeyStatus, Publisher, PublisherStatus};
 use blindlist_sources::{FeedDirectory, FeedWatcher, ListEditor, list_exempt_hashes};
 
@@ -67,8 +72,10 @@ pub fn run_publisher(arguments: NodeArguments) -> Result<()> {
     let mut options = ImportOptions::new(ImportMode::Replace, max_records);
     options.allow_public_suffixes = section.allow_public_suffixes;
     let has_feed_directory = section.feed_directory.is_some();
+    let data_directory = &process.loaded.file.data_directory;
+    let publisher_id = load_publisher_id(data_directory);
     let directory =
-        FeedDirectory::new(section.feed_directory, options, &process.loaded.file.data_directory, DEBOUNCE_INTERVAL);
+        FeedDirectory::new(section.feed_directory, options, data_directory, publisher_id, DEBOUNCE_INTERVAL);
     // It also runs without a directory, to report the feeds of another publisher as missing.
     let watcher = Arc::new(FeedWatcher::new(directory, editor.clone()));
     let (polled_watcher, interval) =
@@ -90,6 +97,17 @@ pub fn run_publisher(arguments: NodeArguments) -> Result<()> {
     };
     serve_local_api(&section.api_socket, MAX_CONNECTIONS, move |connection| handler.serve_connection(connection))?;
     process.run(publisher, between_steps, move |status| RoleReport::Publisher { status, sources: watcher.get_report() })
+}
+
+/// Returns the random number that tells a restart on `data_directory` from a takeover by another publisher.
+fn load_publisher_id(data_directory: &Path) -> u64 {
+    let path = data_directory.join("publisher-id");
+    fs::read_to_string(&path).ok().and_then(|text| text.parse().ok()).unwrap_or_else(|| {
+        let id = OsRandom.next_u64();
+        // A publisher also starts on a full disk. Its successor then counts as another one.
+        let _ = replace_file(&path, id.to_string().as_bytes(), PUBLIC_MODE);
+        id
+    })
 }
 
 impl ManagedNode for Publisher {

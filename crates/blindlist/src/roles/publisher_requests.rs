@@ -7,16 +7,16 @@ use std::time::Duration;
 
 use blindlist_api::local_socket::write_message;
 use blindlist_api::publisher_api::{
-    AllowResult, Command, PublicationResult, PublishReport, Request, RequestHeader, Response, SourcesStatus,
-    read_request,
+    AllowResult, Command, PublicationResult, PublishReport, Request, RequestHeader, Response, RollbackResult,
+    SourcesStatus, read_request,
 };
 use blindlist_runtime::lower_thread_priority;
 use blindlist_server::RequestMode;
 use blindlist_sources::{
-    EditContext, Failure, FeedWatcher, ListEditor, ManualMode, ManualOptions, ParentIndex, RollbackState,
+    Contents, EditContext, Failure, FeedWatcher, ListEditor, ManualMode, ManualOptions, RollbackTarget, SearchResult,
     SizeOverrides, SourceError, Sources, Update,
 };
-use blindlist_table::{Change, Geometry};
+use blindlist_table::{Change, Geometry, Metadata};
 use rustix::event::{PollFd, PollFlags, Timespec};
 use serde_json::{Value, json};
 
@@ -46,15 +46,18 @@ impl RequestHandler {
         let request = read_request(&mut BufReader::new(self.uploads.create_reader(connection)), self.max_change_count);
         let _guard = connection.begin_request();
         let result = match request {
-            Ok(Request::Publish(header, changes, state, parent_index)) => {
-                self.publish_changes(header, changes, state, parent_index, context)
+            Ok(Request::Publish(header, changes, _, state)) if header.replace && header.rollback => {
+                self.restore_version(header, changes, state, context)
+            }
+            Ok(Request::Publish(header, changes, expressions, _)) => {
+                self.publish_changes(header, changes, expressions, context)
             }
             Ok(Request::Command(command)) => self.run_command(command, context),
             Err(error) => Err(Failure::Refused(format!("invalid request: {error}"))),
         };
         let response = match result {
             Ok(value) => Response::Completed(value),
-            Err(Failure::Refused(reason) | Failure::NothingToChange(reason)) => Response::Refused(reason),
+            Err(Failure::Refused(reason)) => Response::Refused(reason),
             Err(Failure::Unavailable(reason)) => Response::Unavailable(reason),
         };
         write_message(&mut stream, &response)
@@ -64,34 +67,43 @@ impl RequestHandler {
         &self,
         header: RequestHeader,
         changes: Vec<Change>,
-        rollback_state: Option<RollbackState>,
-        parent_index: ParentIndex,
+        expressions: Vec<Box<str>>,
         context: EditContext,
     ) -> Result<Value, Failure> {
-        let mode = match header {
-            RequestHeader { replace: false, .. } => ManualMode::Update,
-            RequestHeader { rollback: false, .. } => ManualMode::Replace,
-            RequestHeader { rollback: true, .. } => ManualMode::Rollback,
-        };
-        let guard = header.guard.unwrap_or_default();
+        let (guard, contents) = (header.guard.unwrap_or_default(), Contents::new(changes, expressions)?);
         let options = ManualOptions {
-            mode,
-            rollback_state: rollback_state.map(Arc::new),
-            parent_index,
+            mode: if header.replace { ManualMode::Replace } else { ManualMode::Update },
             hold_popular_sites: header.hold_popular_sites,
             has_feed_directory: self.has_feed_directory,
             size_overrides: select_overrides(guard.accept_size, guard.size_overrides),
             is_rolling_window: guard.rolling_window,
-            is_forwarded: false,
-            has_different_feeds: false,
-            restored_hashes: Default::default(),
             files: guard.files,
         };
         let context = EditContext { dry_run: header.dry_run, ..context };
-        let (report, blocked) =
-            self.editor.edit_list(context, move |sources| sources.publish_manually(changes, &options))?;
-        self.watcher.refresh_held_entries();
-        Ok(json!(PublicationResult { report, blocked }))
+        let (report, omissions) =
+            self.editor.edit_list(context, move |sources| sources.publish_manually(contents, &options))?;
+        self.watcher.refresh_decisions(header.replace);
+        Ok(json!(PublicationResult { report, omissions }))
+    }
+
+    fn restore_version(
+        &self,
+        header: RequestHeader,
+        changes: Vec<Change>,
+        state: Option<Vec<u8>>,
+        context: EditContext,
+    ) -> Result<Value, Failure> {
+        let metadata = state.map(|bytes| Metadata::default().apply_changes(&bytes)).transpose();
+        let metadata = metadata.map_err(|error| Failure::Refused(format!("invalid state of the rollback: {error}")))?;
+        let target = RollbackTarget::new(&changes, metadata)?;
+        drop(changes);
+        let context = EditContext { dry_run: header.dry_run, ..context };
+        let (report, details) = self.editor.edit_list(context, move |sources| match &header.rollback_feed {
+            Some(name) => sources.restore_feed(&target, name),
+            None => sources.restore_version(&target, header.hold_popular_sites),
+        })?;
+        self.watcher.refresh_decisions(true);
+        Ok(json!(RollbackResult { report, details }))
     }
 
     fn run_command(&self, command: Command, context: EditContext) -> Result<Value, Failure> {
@@ -101,11 +113,13 @@ impl RequestHandler {
                 let arguments = urls.clone();
                 let (report, not_listed) =
                     self.editor.edit_list(create_context(dry_run), move |sources| sources.allow_urls(&urls))?;
-                self.watcher.refresh_held_entries();
-                // The change is saved, so a failed search is no `Failure`.
-                let entries = self.watcher.find_narrower_entries(&arguments, dry_run);
-                let search_error = entries.as_ref().err().map(Failure::to_string);
-                json!(AllowResult { report, not_listed, still_listed: entries.unwrap_or_default(), search_error })
+                self.watcher.refresh_decisions(false);
+                // A `Failure` would state that the list is unchanged.
+                let search = self.editor.query_list(move |sources| sources.find_narrower_entries(&arguments));
+                let search_error = search.as_ref().err().map(Failure::to_string);
+                let SearchResult { entries, unsearchable_count } = search.unwrap_or_default();
+                let still_listed = entries.into_iter().filter_map(|entry| entry.provenance.url).collect();
+                json!(AllowResult { report, not_listed, still_listed, unsearchable_count, search_error })
             }
             Command::Disallow { urls, dry_run } => {
                 json!(self.edit_list(create_context(dry_run), move |sources| sources.disallow_urls(&urls))?)
@@ -114,7 +128,7 @@ impl RequestHandler {
                 json!(self.edit_list(create_context(dry_run), move |sources| sources.accept_entry(&url))?)
             }
             Command::AcceptFeed { feed, dry_run } => {
-                json!(self.watcher.accept_feed(&feed, None, create_context(dry_run))?)
+                json!(self.watcher.accept_feed(&feed, create_context(dry_run))?)
             }
             Command::Reset { dry_run, accept_size, size_overrides } => {
                 let overrides = select_overrides(accept_size == Some(true), size_overrides);
@@ -132,6 +146,7 @@ impl RequestHandler {
                 let entry_counts = self.editor.query_list(|sources| sources.count_entries())?;
                 json!(SourcesStatus { report, entry_counts })
             }
+            Command::Search { host } => json!(self.editor.query_list(move |sources| sources.search_host(&host))?),
             Command::FindSources { urls } => json!(self.editor.query_list(move |sources| {
                 urls.iter().map(|url| sources.find_sources(url)).collect::<Result<Vec<_>, _>>()
             })?),
@@ -144,7 +159,7 @@ impl RequestHandler {
         operation: impl FnOnce(&Sources<'_>) -> Result<Update, SourceError> + Send + 'static,
     ) -> Result<PublishReport, Failure> {
         let (report, ()) = self.editor.edit_list(context, |sources| Ok((operation(sources)?, ())))?;
-        self.watcher.refresh_held_entries();
+        self.watcher.refresh_decisions(false);
         Ok(report)
     }
 }

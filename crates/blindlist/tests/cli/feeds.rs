@@ -1,16 +1,19 @@
 //! The watched feed directory, the allowlist and provenance, on a running cluster.
 
+use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::ops::Range;
 use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
 use std::time::{Duration, SystemTime};
 
+use blindlist_api::publisher_api::{PublishOptions, publish_changes};
 use blindlist_deploy::config::NodeFile;
+use blindlist_table::{Change, Record, ThreatType};
 use blindlist_url::hash_expression;
 use serde_json::{Value, json};
 
-use crate::harness::{Fixture, wait_until};
+use crate::harness::{Fixture, create_command, run_command, wait_until};
 
 const OPTIONS: &str = "--feed-directory feeds --set generation.publish_interval_ms=1000";
 
@@ -140,7 +143,7 @@ fn decisions_of_a_person_outlast_feed_changes_and_restarts() {
     let create_listing = |feed, threat_type| json!({ "feed": feed, "threat_type": threat_type, "detail": "" });
     assert_eq!(entry["feeds"], json!([create_listing("a.jsonl", "malware"), create_listing("z.txt", "other")]));
 
-    fixture.run("allow plain-0.example/page").expect_error("below the listed entry plain-0.example/");
+    fixture.run("allow plain-0.example/a/..%2Fpage").expect_error("below the listed entry plain-0.example/");
     assert_eq!(fixture.run_json("allow https://plain-0.example/")["removed"], 1);
     fixture.write_file(
         "update.jsonl",
@@ -159,12 +162,24 @@ fn decisions_of_a_person_outlast_feed_changes_and_restarts() {
     for (expression, old, new) in
         [("plain-2.example/", &record, &Value::Null), ("wrong.example/", &Value::Null, &record)]
     {
-        let expected = json!({ "hash": hex::encode(hash_expression(expression)), "old": old, "new": new });
-        assert!(differences.contains(&expected), "{differences:?}");
+        let line = differences.iter().find(|line| line["hash"] == hex::encode(hash_expression(expression))).unwrap();
+        assert_eq!([&line["old"], &line["new"]], [old, new]);
+        assert_eq!([&line["expression"], &line["sources"]], [&json!(expression), &json!(["z.txt"])]);
+        assert!(line["first_listed"].is_string(), "{line}");
     }
     let selected = fixture.run_json(&format!("versions diff {good_version} --url https://www.wrong.example/page"));
     assert_eq!((&selected["expression"], &selected["new"]), (&json!("wrong.example/"), &record));
     let rollback = fixture.run_json(&format!("rollback --to {good_version}"));
+    let entries =
+        json!([{ "url": "plain-2.example/", "change": "added" }, { "url": "wrong.example/", "change": "removed" }]);
+    assert_eq!(rollback["undone"], json!({ "z.txt": { "added": 1, "changed": 0, "removed": 1, "entries": entries } }));
+    assert!(
+        fixture
+            .run("feeds status")
+            .expect_exit_code(1)
+            .stdout
+            .contains("overridden: a rollback or `publish` decides 1")
+    );
     let versions = fixture.run("versions list --json").expect_exit_code(0).parse_lines();
     let line = versions.iter().find(|line| line["version"] == rollback["version"]).unwrap();
     assert!(["added", "changed", "removed", "record_count"].iter().all(|key| line[key] == rollback[key]), "{line}");
@@ -259,6 +274,12 @@ fn standby_with_an_empty_disk_and_its_own_files_neither_drops_nor_relists() {
     fixture.write_feed("cut.txt", &format_hosts("cut", 0..12));
     fixture.write_feed("current.txt", &format_hosts("current", 0..21).replace("current-2.", "current-3."));
     fixture.run("cluster start publisher-1 --wait").expect_exit_code(0);
+    for feed in ["stale.txt", "cut.txt", "current.txt"] {
+        fixture.wait_for_fault(feed, "outdated");
+    }
+    fixture.expect_results("current-2.example", "current-20.example");
+    fixture.write_feed("cut.txt", &format_hosts("cut", 0..12));
+    fixture.write_feed("current.txt", &format_hosts("current", 0..21).replace("current-2.", "current-3."));
     fixture.expect_results(
         "current-20.example stale-0.example absent-0.example cut-19.example manual.example",
         "current-0.example current-1.example current-2.example dropped-yesterday.example",
@@ -266,6 +287,7 @@ fn standby_with_an_empty_disk_and_its_own_files_neither_drops_nor_relists() {
     for (feed, fault) in [("stale.txt", "outdated"), ("absent.txt", "missing"), ("cut.txt", "shrunk")] {
         fixture.wait_for_fault(feed, fault);
     }
+    assert_eq!(fixture.run_json("search manual.example")["sources"], json!(["publish"]));
 
     fixture.write_feed("stale.txt", &format_hosts("stale", 1..21));
     fixture.expect_results("stale-20.example", "stale-0.example");
@@ -291,4 +313,67 @@ fn list_of_release_0_1_0_keeps_its_removals_and_follows_its_feeds() {
     fixture.write_feed("feed.txt", &format_hosts("feed", 0..21).replace("feed-1.", "feed-2."));
     fixture.expect_results("feed-20.example manual.example", "feed-0.example feed-1.example");
     assert_eq!(fixture.get_feeds_status()["entry_counts"]["unattributed"], 1);
+}
+
+#[test]
+fn allow_names_every_remaining_entry_and_a_rollback_restores_one_feed() {
+    let pages: String = (0..50).map(|index| format!("shop.example/page-{index}\n")).collect();
+    let fixture = Fixture::start_with_feeds("", &[("shop.txt", &pages), ("other.txt", "a.example\n")]);
+    let outcome = fixture.run("allow shop.example").expect_exit_code(2);
+    let result: Value = serde_json::from_str(&outcome.stdout).unwrap();
+    let found = fixture.run("search shop.example").expect_exit_code(0).parse_lines();
+    assert_eq!(found.len(), 50);
+    assert_eq!(result["still_listed"], Value::from_iter(found.iter().map(|line| line["url"].clone())));
+    assert_eq!((&found[0]["sources"], &found[0]["threat_type"]), (&json!(["shop.txt"]), &json!("other")));
+    let all_pages = pages.replace('\n', " ");
+    assert_eq!(fixture.run_json(&format!("allow --dry-run shop.example {}", all_pages.trim()))["removed"], 50);
+
+    fixture.write_feed("shop.txt", &(pages + "wrong.example\n"));
+    fixture.write_feed("other.txt", "a.example\nb.example\n");
+    fixture.expect_results("wrong.example", "c.example");
+    fixture.expect_results("b.example", "c.example");
+    // The publisher's own directory has the version.
+    let mut command = create_command(&format!("rollback --to {} --feed shop.txt --config", result["version"]));
+    let rollback =
+        run_command(command.arg(fixture.get_publisher_config(0)), b"").expect_exit_code(0).parse_lines().remove(0);
+    assert_eq!(rollback["undone"]["shop.txt"]["entries"], json!([{ "url": "wrong.example/", "change": "removed" }]));
+    fixture.wait_for_fault("shop.txt", "rolled back");
+    wait_until("the rollback applies", || fixture.check_urls("wrong.example b.example") == ["not_listed", "listed"]);
+}
+
+#[test]
+fn allow_of_a_host_fails_while_a_bare_hash_may_be_below_it() {
+    let fixture = Fixture::new();
+    fixture.run("cluster up --synthetic 100").expect_exit_code(0);
+    assert_eq!(fixture.run_json("allow listed-1.example")["removed"], 1);
+    let record = Record::new(hash_expression("shop.example/kit"), ThreatType::Phishing, "").unwrap();
+    let socket = NodeFile::read(&fixture.get_publisher_config(0)).unwrap().publisher.unwrap().api_socket;
+    publish_changes(&socket, &[Change::Upsert(record)], PublishOptions::default()).unwrap();
+    assert!(
+        fixture.run("allow shop.example").expect_exit_code(2).stderr.contains("1 listed entries came as bare hashes")
+    );
+    fixture.run("allow --ignore-hash-entries shop.example").expect_exit_code(0);
+    assert_eq!(fixture.run_json("allow shop.example shop.example/kit")["removed"], 1);
+}
+
+#[test]
+fn export_marks_exceptions_and_publish_reads_them_back() {
+    let fixture = Fixture::new();
+    fixture.write_file("list.txt", "||v.example^\n@@||v.example/help/\n||other.example^\n");
+    fixture.run("cluster up --list list.txt").expect_exit_code(0);
+    assert_eq!(fixture.run_json("allow https://other.example/contact")["added"], 1);
+    let (expected, export) = (fixture.run("export").stdout, fixture.run("export --urls").expect_exit_code(0));
+    let exceptions = export.parse_lines().into_iter().filter(|line| line["exception"] == true);
+    let exceptions: BTreeSet<_> = exceptions.map(|line| format!("{} {}", line["url"], line["sources"])).collect();
+    assert_eq!(
+        exceptions,
+        [r#""other.example/contact" ["allow"]"#, r#""v.example/help/" ["publish"]"#].map(String::from).into()
+    );
+
+    fixture.run("allow --remove https://other.example/contact").expect_exit_code(0);
+    fixture.write_file("other.txt", "unrelated.example\n");
+    assert_eq!(fixture.run_json("publish other.txt")["record_count"], 1);
+    fixture.write_file("export.jsonl", &export.stdout);
+    assert_eq!(fixture.run_json("publish export.jsonl")["skipped"], 0);
+    assert_eq!(fixture.run("export").stdout, expected);
 }

@@ -12,7 +12,7 @@ use blindlist_deploy::site::{Site, has_first_version};
 use blindlist_protocol::{NodeId, NodeSecret};
 use blindlist_runtime::{FileDisk, OsRandom, read_clock};
 use blindlist_server::{Edit, SEED_FILE_NAME, create_seed_file, verify_seed_file};
-use blindlist_table::{Change, Record};
+use blindlist_table::Change;
 use tempfile::NamedTempFile;
 
 use crate::commands::export::ExportLine;
@@ -107,9 +107,9 @@ fn read_export(path: &Path, max_records: u64, summary: &mut RecordSummary) -> Re
         let describe_line = || format!("line {line_number}");
         let Some(line) = read_message::<ExportLine>(&mut reader).with_context(describe_line)? else { break };
         ensure!(line_number <= max_records, "it has more than {max_records} records, the generation's max_records");
-        summary.add_record(line.hash, line.threat_type, &line.detail);
-        changes
-            .push(Change::Upsert(Record::new(line.hash, line.threat_type, &line.detail).with_context(describe_line)?));
+        let record = line.to_record().with_context(describe_line)?;
+        summary.add_record(&record);
+        changes.push(Change::Upsert(record));
     }
     // A failed export leaves an empty file behind the shell's redirection.
     ensure!(!changes.is_empty(), "it has no record");
