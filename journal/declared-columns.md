@@ -40,6 +40,9 @@ its fragment, because mail and advertising links add one. `#/` and `#!/` are the
 **STIX.** The patterns that an entry can represent are a flat list of comparisons, so a tokenizer suffices. `revoked` cancels only other versions of the same `id`. A bundle whose indicators have all expired is
 an empty list and no failed download; otherwise its last entries would stay for ever.
 
+**Saved forms.** 23 samples were rewritten as editors and spreadsheets save them. One silent loss showed: a row whose first cell is `#N/A` or `#REF!` was a comment. That, and a no-break space in a value, are fixed.
+STIX times with an offset, which the specification forbids, are skipped with their cause.
+
 ## Still open
 
 - A withdrawal in a column with an unknown name, in unknown words or in free text, is listed. The column is reported as ignored, and `withdrawal_filter` declares it.
@@ -64,4 +67,4 @@ Tests are in `crates/blindlist-feed/tests/import`. The scenarios needed no clust
 
 Changed because the behaviour changed: a label followed by words is reported and lists no page; an ambiguous row after the first 1,000, an unknown `threat_type` in JSONL, and an unknown value beside a
 `!=` filter refuse the file; `ioc,type` with a threat word imports; a `subdomain` of one label is skipped; `DeleteDate` belongs to the preset; a rule for a path has two entries, and one with a fragment is listed;
-the OpenPhish sample lists `wallet-sync.test/#/connect` and not its host. The tests of endings use `Ending`.
+the OpenPhish sample lists `wallet-sync.test/#/connect` and not its host. The tests of endings use `Ending`. `errors_name_the_file_and_the_line` of `blindlist-loadgen` expects the line in the form of a refusal.

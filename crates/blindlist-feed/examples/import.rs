@@ -1,13 +1,13 @@
 //! Imports feeds without publishing them.
 //!
-//! Prints the changes to stdout, unless `--quiet` is given, and the skipped entries and a summary to stderr.
+//! Prints the changes to stdout, unless `--quiet` is given, and the columns, the skipped entries and a summary to stderr.
 
 use std::io::{self, BufWriter, Write};
 use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::Instant;
 
-use blindlist_feed::{FeedSettings, ImportMode, ImportOptions, import_files};
+use blindlist_feed::{FeedSettings, Import, ImportMode, ImportOptions, import_files};
 use blindlist_table::Change;
 use clap::Parser;
 
@@ -39,29 +39,23 @@ fn main() -> io::Result<ExitCode> {
     let seconds = start_time.elapsed().as_secs_f64();
 
     if !quiet {
-        print_changes(&import.changes)?;
+        print_changes(&import)?;
     }
+    import.files.iter().flat_map(|file| &file.columns).for_each(|columns| eprintln!("{columns}"));
     import.skipped.iter().for_each(|entry| eprintln!("{entry}"));
     let (change_count, duplicate_count) = (import.changes.len(), import.duplicate_count);
     eprintln!("{change_count} changes, {duplicate_count} duplicates, {} skipped, {seconds:.2} s", import.skipped_count);
     Ok(ExitCode::SUCCESS)
 }
 
-fn print_changes(changes: &[Change]) -> io::Result<()> {
+fn print_changes(import: &Import) -> io::Result<()> {
     let mut output = BufWriter::new(io::stdout().lock());
-    for change in changes {
+    for (change, expression) in import.changes.iter().zip(&import.expressions) {
         match change {
-            Change::Upsert(record) => {
-                writeln!(
-                    output,
-                    "upsert {} {:?} {}",
-                    hex::encode(record.hash()),
-                    record.threat_type().expect("an import has its exceptions in `exceptions`"),
-                    record.detail()
-                )?;
-            }
-            Change::Delete(hash) => writeln!(output, "delete {}", hex::encode(hash))?,
+            Change::Upsert(record) => writeln!(output, "upsert {expression} {:?} {}", record.kind(), record.detail())?,
+            Change::Delete(_) => writeln!(output, "delete {expression}")?,
         }
     }
+    import.exceptions.iter().try_for_each(|exception| writeln!(output, "exception {}", exception.expression))?;
     output.flush()
 }

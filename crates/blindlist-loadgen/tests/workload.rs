@@ -89,7 +89,7 @@ fn errors_name_the_file_and_the_line() {
         ("lookups.csv", "0,0\n", "lookups.csv:1: found 2 columns"),
         ("faults.csv", "0,reboot,a,worker,0,1\n", "faults.csv:1: action"),
         ("faults.csv", "0,kill,c,worker,0,1\n", "faults.csv:1: operator"),
-        ("list.jsonl", &format!("{entry}\n{}\n", entry.replace("malware", "spam")), "list.jsonl:2: "),
+        ("list.jsonl", &format!("{entry}\n{}\n", entry.replace("malware", "spam")), "list.jsonl: line 2: "),
         ("updates/first.jsonl", entry, "first.jsonl: expected a name"),
     ];
     for (name, text, expected) in cases {

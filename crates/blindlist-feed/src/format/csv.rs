@@ -21,6 +21,9 @@ use crate::{FeedFormat, RefusalReason, SkipReason};
 
 const DELIMITERS: [u8; 4] = *b",;\t|";
 
+/// The values of formulas that have failed. At the start of a record they are no comment.
+const SPREADSHEET_ERRORS: [&str; 7] = ["#N/A", "#REF!", "#VALUE!", "#DIV/0!", "#NAME?", "#NUM!", "#NULL!"];
+
 /// Appended to the input. The CSV parser accepts an unclosed quote; this line is then not a record of its own.
 const SENTINEL_LINE: &[u8] = b"\n\xffend\n";
 
@@ -71,7 +74,6 @@ pub(super) fn parse_records(
 
     limiter.start_record(header.line + 1);
     let mut reader = configure_reader(header.delimiter)
-        .comment(Some(b'#'))
         .from_reader(PaddingRemover::new(text, header.delimiter).chain(SENTINEL_LINE));
     let mut record = ByteRecord::new();
     let mut line = header.line;
@@ -80,7 +82,7 @@ pub(super) fn parse_records(
         if record.as_slice() == SENTINEL_LINE.trim_ascii() && reader.get_ref().get_ref().1.is_empty() {
             return collector.finish_file();
         }
-        // The position before a read ignores skipped comments, so count back from the position after it.
+        // The position before a read ignores skipped blank lines, so count back from the position after it.
         let next_line = header.line + reader.position().line();
         line = next_line.saturating_sub(1 + count_newlines(record.as_slice()));
         if record.as_slice().ends_with(SENTINEL_LINE) {
@@ -89,15 +91,15 @@ pub(super) fn parse_records(
         // A file that stops inside an unquoted field ends in a short record without a newline.
         let is_short = record.len() < header.names.len();
         let is_unterminated = next_line > limiter.newline_count.get() + 1;
-        if is_short && is_unterminated && !is_previous_record_short && !is_ignored(&record) {
+        limiter.start_record(next_line);
+        if is_ignored(&record) {
+            continue;
+        } else if is_short && is_unterminated && !is_previous_record_short {
             return Err(RefusalReason::Truncated { line });
         }
         is_previous_record_short = is_short && record.len() > header.location_index + 1;
-        limiter.start_record(next_line);
-        if !is_ignored(&record) {
-            let byte_count = record.as_slice().len() + size_of::<usize>() * record.len();
-            collector.push_item((line, Some(record.clone())), byte_count)?;
-        }
+        let byte_count = record.as_slice().len() + size_of::<usize>() * record.len();
+        collector.push_item((line, Some(record.clone())), byte_count)?;
     }
     Err(RefusalReason::Truncated { line })
 }
@@ -117,9 +119,14 @@ fn convert_error(error: csv::Error) -> RefusalReason {
     }
 }
 
-/// Returns whether `record` is a blank row or a quoted comment.
+/// Returns whether `record` is a blank row or a comment.
 fn is_ignored(record: &ByteRecord) -> bool {
-    record.as_slice().trim_ascii().first().is_none_or(|&byte| byte == b'#')
+    let is_error_value = |field: &[u8]| SPREADSHEET_ERRORS.iter().any(|error| field == error.as_bytes());
+    record
+        .as_slice()
+        .trim_ascii()
+        .first()
+        .is_none_or(|&byte| byte == b'#' && !record.iter().take(1).any(is_error_value))
 }
 
 fn split_cells<'a>(record: &'a ByteRecord, names: &'a [String]) -> Result<Vec<Cell<'a>>, SkipReason> {

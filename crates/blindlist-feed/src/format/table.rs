@@ -63,6 +63,8 @@ pub(super) struct ColumnLayout {
     settings: FeedSettings,
     export: Option<&'static Export>,
     columns: Vec<Column>,
+    /// Whether the rows are lines of the list or update format.
+    is_list_format: bool,
     /// Whether the rows are commands, so that no key may be without effect.
     is_strict: bool,
     /// Whether the rows state times, so that a listing may be newer than a withdrawal.
@@ -88,7 +90,8 @@ impl ColumnLayout {
         }
         let is_strict = is_list_format && options.mode == ImportMode::Update;
         let has_time_column = sample.names.iter().any(|name| is_time_column(name));
-        let mut layout = Self { format, settings, export, columns: Vec::new(), is_strict, has_time_column };
+        let mut layout =
+            Self { format, settings, export, columns: Vec::new(), is_list_format, is_strict, has_time_column };
 
         let has_role = |role| roles.contains(&role);
         // In `Indicator,Data` the first column is the type.

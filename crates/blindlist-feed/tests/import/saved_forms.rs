@@ -39,6 +39,7 @@ fn spreadsheet_layouts_do_not_change_the_list() {
         "\"# phish_id\",\"url\",\"target\"\n\"1\",\"http://a.test/x,y;z\",\"Bank\"\n",
         "phish_id,url,target\n1,\" \"\"http://a.test/x,y;z\"\"\",\" \"\"Bank\"\"\"\n",
         "sep=;\nWeekly report;;\n;;\nphish_id;url;target;\n;;\n\n1;\"http://a.test/x,y;z\";Bank;\n;;",
+        "phish_id,url,target\n# a \"comment\n#2,http://b.test/,Bank\n#REF!,\"http://a.test/x,y;z\",Bank\n",
         "\"# banner\";;\n# phish_id,url,target\n1;\"http://a.test/x,y;z\";Bank\n",
     ] {
         assert_eq!(import_list(feed).changes, expected, "feed={feed:?}");

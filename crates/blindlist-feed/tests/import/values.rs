@@ -94,9 +94,14 @@ fn rejected_row_needs_no_declaration_if_no_other_row_has_its_entry() {
 
 #[test]
 fn vocabulary_ignores_case_and_separators() {
-    for (value, expected_count) in
-        [("False-Positive", 1), ("false_positive", 1), (" WHITELISTED ", 1), ("Scam", 2), ("", 2)]
-    {
+    for (value, expected_count) in [
+        ("False-Positive", 1),
+        ("false_positive", 1),
+        (" WHITELISTED ", 1),
+        ("false\u{a0}positive", 1),
+        ("Scam", 2),
+        ("", 2),
+    ] {
         for feed in format_feeds("category", value, 1) {
             assert_eq!(import_list(&feed).changes.len(), expected_count, "{feed}");
         }

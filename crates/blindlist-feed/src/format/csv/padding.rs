@@ -10,10 +10,12 @@ enum State {
     Quoted,
     /// After a quote that closes the field or is the first of a pair.
     AfterQuote,
+    /// After a `#` and characters that a spreadsheet's error value has.
+    ErrorValue,
     Comment,
 }
 
-/// Removes the spaces at the start of each field.
+/// Removes the spaces at the start of each field, and the quotes of comments, which need not be balanced.
 pub(super) struct PaddingRemover<Reader> {
     reader: Reader,
     delimiter: u8,
@@ -41,7 +43,12 @@ impl<Reader> PaddingRemover<Reader> {
             (State::Quoted, b'"') => State::AfterQuote,
             (State::Quoted, _) => State::Quoted,
             (_, b'\n') => State::RecordStart,
-            (State::Comment, _) | (State::RecordStart, b'#') => State::Comment,
+            (State::RecordStart, b'#') | (State::ErrorValue, b'A'..=b'Z' | b'/' | b'0' | b'!' | b'?') => {
+                State::ErrorValue
+            }
+            (State::ErrorValue, _) if byte == self.delimiter => State::FieldStart,
+            (State::Comment | State::ErrorValue, b'"') => return false,
+            (State::Comment | State::ErrorValue, _) => State::Comment,
             (State::RecordStart | State::FieldStart, b' ') => return false,
             (State::RecordStart | State::FieldStart | State::AfterQuote, b'"') => State::Quoted,
             _ if byte == self.delimiter => State::FieldStart,

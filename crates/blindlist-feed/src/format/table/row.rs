@@ -120,6 +120,10 @@ impl ColumnLayout {
             false => Verdict::Benign,
         };
         match column.role {
+            // Another threat word, such as `spam`, would become the type `other` unnoticed.
+            Role::ThreatType if self.has_list_lines() && !is_empty && parse_threat_type(value).is_none() => {
+                Verdict::from_value(value).filter(|verdict| *verdict > Verdict::Threat)
+            }
             Role::Type | Role::ThreatType | Role::Status if !is_empty && !CONTAINER_VALUES.contains(&value) => {
                 let is_type = || self.export.is_some() || IndicatorType::from_value(value).is_some();
                 let is_listing = || {
@@ -136,6 +140,10 @@ impl ColumnLayout {
             Role::Restriction if !column.is_filtered && !is_empty && parse_flag(value) != Some(false) => None,
             _ => Some(Verdict::Threat),
         }
+    }
+
+    fn has_list_lines(&self) -> bool {
+        self.is_list_format && self.format == FeedFormat::Jsonl
     }
 
     /// A preset's feed has too many types to name them.
@@ -187,7 +195,7 @@ impl ColumnLayout {
             threat_type: threat_type.or(self.export.and_then(|export| export.threat_type)),
             detail: row.get_value(Role::Detail),
             description: row.get_value(Role::Description),
-            is_list_line: self.format == FeedFormat::Jsonl && !self.has_stated_url_column() && threat_type.is_some(),
+            is_list_line: self.has_list_lines() && threat_type.is_some(),
             is_html_escaped: self.export.is_some_and(|export| export.preset == Preset::Phishtank),
         });
         if let Some(winner @ (ConflictWinner::FirstRow | ConflictWinner::LastRow)) = self.settings.conflict_winner {

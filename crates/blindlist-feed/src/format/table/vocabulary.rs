@@ -19,7 +19,7 @@ impl Keyword {
 
     /// Keeps other punctuation than `_` and `-`, since `phishing?` is not `phishing`.
     pub fn from_value(value: &str) -> Self {
-        Self::from_bytes(value.bytes().filter(|byte| !matches!(byte, b' ' | b'_' | b'-')))
+        Self::from_bytes(value.split([' ', '\u{a0}', '_', '-']).flat_map(str::bytes))
     }
 
     fn from_bytes(bytes: impl Iterator<Item = u8>) -> Self {
