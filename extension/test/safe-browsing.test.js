@@ -10,6 +10,7 @@ import { createInterface } from "node:readline";
 import { text } from "node:stream/consumers";
 import { setTimeout as sleep } from "node:timers/promises";
 import { promisify } from "node:util";
+import { gzipSync } from "node:zlib";
 import { safebrowsing } from "@googleapis/safebrowsing";
 import protobuf from "protobufjs";
 import { after, before, describe, it } from "./runner.js";
@@ -42,6 +43,18 @@ const SEARCH_RESPONSE_TYPE = protobuf
   )
   .root.lookupType("SearchUrlsResponse");
 
+const V4_TYPES = protobuf.parse(
+  `syntax = "proto3";
+  message Entry { string url = 2; }
+  message Info { repeated int32 threat_types = 1; repeated int32 platform_types = 2; repeated Entry threat_entries = 3; }
+  message FindRequest { Info threat_info = 2; }
+  message Duration { int64 seconds = 1; }
+  message Match {
+    int32 threat_type = 1; int32 platform_type = 2; Entry threat = 3; Duration cache_duration = 5; int32 threat_entry_type = 6;
+  }
+  message FindResponse { repeated Match matches = 1; }`,
+).root;
+
 /** @typedef {{ key?: string, timeoutSeconds?: number }} Caller */
 
 /** Returns the options of a client and of its request. @param {Cluster} cluster @param {Caller} caller */
@@ -73,7 +86,7 @@ for (const options of [[], ["--prefilter"]]) {
     /** @param {string[]} urls @param {object} [overrides] */
     const findMatches = (urls, overrides) => findClusterMatches(cluster, urls, overrides);
 
-    /** @param {string} body @param {Record<string, string>} headers */
+    /** @param {string | Buffer} body @param {Record<string, string>} headers */
     async function sendRequest(body, headers = {}, method = "POST") {
       const options = { method, agent: false, headers: { "content-type": "application/json", ...headers } };
       const [response] = await once(request(cluster.safeBrowsingUrl, options).end(body), "response");
@@ -151,6 +164,51 @@ for (const options of [[], ["--prefilter"]]) {
       }
     });
 
+    it("has `matches` beside `invalidUrls`, and decodes a wholly percent-encoded URL", async () => {
+      assert.deepEqual((await findMatches(["unlisted.test", "/login"])).matches, []);
+      const url = encodeURIComponent("https://phishing.test/login?a=b");
+      assert.equal((await findMatches([url])).matches?.[0].threat?.url, url);
+    });
+
+    it("accepts Google's further threat types, and reports no threat under an allowlist", async () => {
+      const findTypes = async (/** @type {string[]} */ ...threatTypes) =>
+        (await findMatches(["phishing.test"], { threatTypes })).matches?.map((match) => match.threatType);
+      assert.deepEqual(await findTypes("MALICIOUS_BINARY", "SOCIAL_ENGINEERING"), ["SOCIAL_ENGINEERING"]);
+      assert.deepEqual(await findTypes("CSD_WHITELIST", "ACCURACY_TIPS"), ["ACCURACY_TIPS"]);
+      assert.equal(await findTypes("HIGH_CONFIDENCE_ALLOWLIST"), undefined);
+    });
+
+    it("reads a gzipped body up to the size limit", async () => {
+      const headers = { "content-type": "application/json", "content-encoding": "gzip" };
+      const body = gzipSync(JSON.stringify(createBody(["phishing.test"])));
+      const response = await fetch(cluster.safeBrowsingUrl, { method: "POST", headers, body });
+      assert.equal((await response.json()).matches.length, 1);
+      assert.equal(await sendRequest(gzipSync(" ".repeat(2 * 1024 * 1024 + 1)), headers), "413 INVALID_ARGUMENT");
+      assert.equal(await sendRequest(body.subarray(0, -1), headers), "400 INVALID_ARGUMENT");
+      assert.equal(await sendRequest(body, { "content-encoding": "br" }), "415 INVALID_ARGUMENT");
+    });
+
+    it("reads and writes protobuf in v4", async () => {
+      const threatEntries = [{ url: "unlisted.test" }, { url: "phishing.test" }];
+      const message = { threatInfo: { threatTypes: [1, 2], platformTypes: [6], threatEntries } };
+      const match = { threatType: 2, platformType: 6, threat: threatEntries[1], threatEntryType: 1 };
+      const responseType = V4_TYPES.lookupType("FindResponse");
+      for (const { query, type, body } of [
+        { query: "?alt=proto", type: "json", body: JSON.stringify(message) },
+        {
+          query: "",
+          type: "x-protobuf",
+          body: Buffer.from(V4_TYPES.lookupType("FindRequest").encode(message).finish()),
+        },
+      ]) {
+        const headers = { "content-type": `application/${type}` };
+        const response = await fetch(cluster.safeBrowsingUrl + query, { method: "POST", headers, body });
+        const decoded = responseType.decode(new Uint8Array(await response.arrayBuffer()));
+        const expected = { matches: [{ ...match, cacheDuration: { seconds: 300 } }] };
+        assert.deepEqual(responseType.toObject(decoded, { longs: Number }), expected);
+      }
+    });
+
     it("reads numeric enums, null and lone surrogates in v4", async () => {
       const overrides = { threatTypes: [2], platformTypes: [1], threatEntryTypes: [1] };
       const { matches = [] } = await findMatches(["http://phishing.test/\ud83d", "unlisted.test"], overrides);
@@ -165,7 +223,7 @@ for (const options of [[], ["--prefilter"]]) {
 
     it("looks up the bytes of a URL that is not UTF-8 in v5", async () => {
       await cluster.publishUrls("bytes.test/caf%E9");
-      const response = await fetch(new URL("/v5/urls:search?urls=bytes.test/caf%E9", cluster.safeBrowsingUrl));
+      const response = await fetch(new URL("/v5/urls:search?alt=json&urls=bytes.test/caf%E9", cluster.safeBrowsingUrl));
       assert.equal((await response.json()).threats?.length, 1);
     });
 
@@ -177,7 +235,7 @@ for (const options of [[], ["--prefilter"]]) {
         ["toolbar", 40_000],
       ]) {
         const query = `urls=${host}.test/${"a".repeat(Number(size))}&`.repeat(50);
-        const url = new URL(`/v5/urls:search?${query}`, cluster.safeBrowsingUrl);
+        const url = new URL(`/v5/urls:search?alt=json&${query}`, cluster.safeBrowsingUrl);
         const [response] = await once(request(url, { agent }).end(), "response");
         assert.equal(response.statusCode, 200);
         assert.equal(JSON.parse(await text(response)).threats?.length, host === "unlisted" ? undefined : 50);
@@ -245,15 +303,16 @@ for (const options of [[], ["--prefilter"]]) {
       }
     });
 
-    it("encodes a v5 response as protobuf on request, and rejects a web page", async () => {
+    it("encodes a v5 response as protobuf by default and on request, and rejects a web page", async () => {
       const url = new URL("/v5/urls:search?urls=toolbar.test&urls=unlisted.test", cluster.safeBrowsingUrl);
       const threats = [{ url: "toolbar.test", threatTypes: ["UNWANTED_SOFTWARE"] }];
       const headers = { accept: "application/x-protobuf" };
-      for (const response of [await fetch(`${url}&alt=proto`), await fetch(url, { headers })]) {
+      for (const response of [await fetch(url), await fetch(`${url}&alt=proto`), await fetch(url, { headers })]) {
         const message = SEARCH_RESPONSE_TYPE.decode(new Uint8Array(await response.arrayBuffer()));
         const actual = SEARCH_RESPONSE_TYPE.toObject(message, { enums: String, longs: Number });
         assert.deepEqual(actual, { threats, cacheDuration: { seconds: 300 } });
       }
+      assert.deepEqual((await (await fetch(url, { headers: { accept: "application/json" } })).json()).threats, threats);
       assert.equal((await fetch(url, { headers: { "sec-fetch-site": "cross-site" } })).status, 403);
     });
 

@@ -721,7 +721,7 @@ class Agent:
                     contextlib.suppress(OSError, http.client.HTTPException),
                     contextlib.closing(http.client.HTTPConnection("127.0.0.1:983", timeout=70)) as connection,
                 ):
-                    connection.request("GET", "/v5/urls:search?urls=" + search["url"])
+                    connection.request("GET", "/v5/urls:search?alt=json&urls=" + search["url"])
                     response = connection.getresponse()
                     self.record["searches"].append(
                         search | {"code": response.status, "body": json.loads(response.read()), "end": time.time()}

@@ -21,7 +21,7 @@ def run_test(directory):
         ("50 long URLs", ["http://listed.test/?" + "a" * (1000 if IS_CONTROL else 1400)] * 50),
     ] * 2:
         connection = http.client.HTTPConnection("127.0.0.1", port, timeout=60)
-        connection.request("GET", "/v5/urls:search?" + urllib.parse.urlencode([("urls", url) for url in urls]))
+        connection.request("GET", "/v5/urls:search?alt=json&" + urllib.parse.urlencode([("urls", url) for url in urls]))
         response = connection.getresponse()
         body = response.read()
         print(f"{name}: {response.status} {body[:70]}")

@@ -12,7 +12,7 @@ from common import BINARY, IS_CONTROL, Agent, Cluster, print_log, run_test, wait
 
 
 def is_listed(url: str) -> bool:
-    with urllib.request.urlopen(f"http://127.0.0.1:9830/v5/urls:search?urls={url}", timeout=20) as response:
+    with urllib.request.urlopen(f"http://127.0.0.1:9830/v5/urls:search?alt=json&urls={url}", timeout=20) as response:
         return bool(json.load(response).get("threats"))
 
 

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use blindlist_client::{CallerId, CheckBatch, CheckEvent, CheckReport, CheckResult, Checker, EventSink, Refusal};
 use blindlist_runtime::{lock, read_clock};
+use percent_encoding::percent_decode;
 use tokio::sync::{Semaphore, mpsc};
 use tokio::time::{Instant, timeout_at};
 
@@ -56,7 +57,9 @@ impl RequestChecker {
         let link_profile = self.checker.get_link_profile();
         let permit = self.wait_permits.try_acquire();
         let can_wait = permit.is_ok() || link_profile.request_interval() <= MAX_SHORT_TICK;
-        let results = self.collect_results(caller, &urls, if can_wait { timeout } else { Duration::ZERO }).await;
+        let decoded_urls: Vec<_> = urls.iter().map(|url| decode_whole_url(url)).collect();
+        let results =
+            self.collect_results(caller, &decoded_urls, if can_wait { timeout } else { Duration::ZERO }).await;
         let has_valid_url = !results.iter().all(is_invalid_url);
         let errors = results.iter().enumerate().filter_map(|(index, result)| match *result {
             CheckResult::Refused { reason, suspected, .. } if !(has_valid_url && is_invalid_url(result)) => {
@@ -126,6 +129,18 @@ impl RequestChecker {
         let guard = guard.or_else(|| (callers.len() < max_caller_count).then(Arc::default))?;
         callers.insert(caller, Arc::downgrade(&guard));
         Some(guard)
+    }
+}
+
+/// Some clients percent-encode a whole URL, as in `https%3A%2F%2Fa.example`, which is otherwise no URL.
+fn decode_whole_url(url: &[u8]) -> Vec<u8> {
+    let is_encoded =
+        |prefix: &&str| url.get(..prefix.len()).is_some_and(|start| start.eq_ignore_ascii_case(prefix.as_bytes()));
+    let has_delimiter = url.iter().any(|byte| b":@".contains(byte));
+    if !has_delimiter && ["http%3A", "https%3A"].iter().any(is_encoded) {
+        percent_decode(url).collect()
+    } else {
+        url.to_vec()
     }
 }
 

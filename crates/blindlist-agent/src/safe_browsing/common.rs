@@ -64,6 +64,27 @@ pub(super) enum ThreatType {
     SocialEngineering,
     UnwantedSoftware,
     PotentiallyHarmfulApplication,
+    SocialEngineeringInternal,
+    ApiAbuse,
+    MaliciousBinary,
+    CsdWhitelist,
+    CsdDownloadWhitelist,
+    ClientIncident,
+    ClientIncidentWhitelist,
+    ApkMalwareOffline,
+    SubresourceFilter,
+    Suspicious,
+    TrickToBill,
+    HighConfidenceAllowlist,
+    AccuracyTips,
+}
+
+impl ThreatType {
+    /// Returns whether a match of this type means that a URL is trusted.
+    pub fn is_allowlist(self) -> bool {
+        use ThreatType::*;
+        matches!(self, CsdWhitelist | CsdDownloadWhitelist | ClientIncidentWhitelist | HighConfidenceAllowlist)
+    }
 }
 
 impl ProtobufEnum for ThreatType {
@@ -73,6 +94,19 @@ impl ProtobufEnum for ThreatType {
         Self::SocialEngineering,
         Self::UnwantedSoftware,
         Self::PotentiallyHarmfulApplication,
+        Self::SocialEngineeringInternal,
+        Self::ApiAbuse,
+        Self::MaliciousBinary,
+        Self::CsdWhitelist,
+        Self::CsdDownloadWhitelist,
+        Self::ClientIncident,
+        Self::ClientIncidentWhitelist,
+        Self::ApkMalwareOffline,
+        Self::SubresourceFilter,
+        Self::Suspicious,
+        Self::TrickToBill,
+        Self::HighConfidenceAllowlist,
+        Self::AccuracyTips,
     ];
 }
 

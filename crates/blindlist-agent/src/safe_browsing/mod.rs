@@ -3,6 +3,7 @@
 mod caller;
 mod checks;
 mod common;
+mod encoding;
 mod error;
 mod json;
 mod listener;
@@ -13,25 +14,23 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
-use axum::body::Bytes;
-use axum::extract::{ConnectInfo, DefaultBodyLimit, FromRequest, Request, State};
+use axum::extract::{ConnectInfo, DefaultBodyLimit, Request, State};
 use axum::http::{HeaderMap, Method, StatusCode};
 use axum::response::Response;
 use axum::routing::{get, post};
-use axum::{Json, Router, middleware};
+use axum::{Router, middleware};
 use blindlist_client::Checker;
 use blindlist_runtime::lower_thread_priority;
 use blindlist_service::{HttpConnection, LongQuery, check_request_source, serve_http, spawn_thread};
 use percent_encoding::percent_decode;
-use tokio::time::timeout;
 
 use self::caller::identify_caller;
 use self::checks::RequestChecker;
+use self::encoding::{Encoding, parse_json, read_body};
 use self::error::ApiError;
 use self::listener::Authentication;
 pub(super) use self::listener::{InheritedSocket, Listener};
 use self::v4::{FindRequest, FindResponse};
-use self::v5::SearchRequest;
 
 /// The path of the v4 method.
 pub const FIND_PATH: &str = "/v4/threatMatches:find";
@@ -39,7 +38,6 @@ const SEARCH_PATH: &str = "/v5/urls:search";
 
 /// Also that of a request line, which holds the URLs of v5.
 const MAX_BODY_SIZE: usize = 2 << 20;
-const BODY_TIMEOUT: Duration = Duration::from_secs(10);
 /// A client that opens many connections at once needs this long to send the first request on each.
 const MIN_IDLE_TIME: Duration = Duration::from_millis(500);
 /// Above the 33 s of one lookup in `fleet`, and below the 60 s timeout of Google's Python client.
@@ -95,13 +93,7 @@ fn create_method_error() -> ApiError {
     ApiError::new(StatusCode::NOT_FOUND, format!("the methods are POST {FIND_PATH} and GET {SEARCH_PATH}"))
 }
 
-/// Returns the body of `request`, or an error after [`BODY_TIMEOUT`].
-async fn read_body<T: FromRequest<()>>(request: Request) -> Result<Result<T, T::Rejection>, ApiError> {
-    let result = timeout(BODY_TIMEOUT, T::from_request(request, &())).await;
-    result.map_err(|_| ApiError::new(StatusCode::REQUEST_TIMEOUT, format!("the body took over {BODY_TIMEOUT:?}")))
-}
-
-/// Independently of this, the JSON content type needs a CORS preflight, and no response has CORS headers.
+/// Independently of this, both content types need a CORS preflight, and no response has CORS headers.
 async fn reject_web_pages(request: Request) -> Result<Request, ApiError> {
     check_request_source(request.headers()).map_err(|message| ApiError::new(StatusCode::FORBIDDEN, message.into()))?;
     Ok(request)
@@ -112,16 +104,21 @@ async fn find_threat_matches(
     ConnectInfo(connection): ConnectInfo<HttpConnection>,
     headers: HeaderMap,
     request: Request,
-) -> Result<Json<FindResponse>, ApiError> {
+) -> Result<Response, ApiError> {
     let parameters = parse_query(&request);
-    let body = read_body::<Json<FindRequest>>(request).await?;
-    let FindRequest { client, threat_info } = body?.0;
+    let body = read_body(request).await?;
+    let request_encoding = Encoding::from_content_type(&headers);
+    let FindRequest { client, threat_info } = match request_encoding {
+        Encoding::Json => parse_json(body, &headers).await?,
+        Encoding::Protobuf => FindRequest::from_protobuf(&body).map_err(ApiError::from_invalid_argument)?,
+    };
+    let encoding = request_encoding.negotiate_response(&parameters, &headers)?;
     threat_info.validate().map_err(ApiError::from_invalid_argument)?;
     let client_id = client.and_then(|client| client.client_id);
     let caller = identify_caller(&connection, (find_api_key(&parameters, &headers), client_id));
     let timeout = endpoint.parse_timeout(&headers)?;
     let answers = endpoint.checker.check_urls(caller, "threatEntries", threat_info.get_urls(), timeout).await?;
-    Ok(Json(FindResponse::new(&threat_info, &answers)))
+    Ok(FindResponse::new(&threat_info, &answers).encode_response(encoding))
 }
 
 async fn search_urls(
@@ -135,12 +132,12 @@ async fn search_urls(
         if headers.get(METHOD_OVERRIDE_HEADER).is_none_or(|method| method != "GET") {
             return Err(create_method_error());
         }
-        let body = read_body::<Bytes>(request).await?;
-        parameters.extend(parse_parameters(&body.map_err(|error| ApiError::new(error.status(), error.body_text()))?));
+        parameters.extend(parse_parameters(&read_body(request).await?));
     }
     let caller = identify_caller(&connection, find_api_key(&parameters, &headers));
-    let SearchRequest { urls, encoding } =
-        SearchRequest::new(parameters, &headers).map_err(ApiError::from_invalid_argument)?;
+    // Google sends protobuf, so most clients expect it without asking.
+    let encoding = Encoding::Protobuf.negotiate_response(&parameters, &headers)?;
+    let urls = v5::select_urls(parameters).map_err(ApiError::from_invalid_argument)?;
     let answers = endpoint.checker.check_urls(caller, "urls", urls, endpoint.parse_timeout(&headers)?).await?;
     Ok(v5::create_response(answers, encoding))
 }

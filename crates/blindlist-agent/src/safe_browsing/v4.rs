@@ -1,13 +1,18 @@
 //! The request and response of `threatMatches:find`, and their relation to check results.
 
+mod protobuf;
+
 use std::collections::BTreeSet;
 
+use axum::Json;
+use axum::response::{IntoResponse, Response};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use blindlist_client::Match;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, Serializer};
 use serde_json::Value;
 
 use super::common::{Answers, CacheDuration, InvalidUrl, ThreatType};
+use super::encoding::{Encoding, create_protobuf_response};
 use super::json::{ProtobufEnum, deserialize_enums, deserialize_nullable, deserialize_url};
 
 const MAX_ENTRY_COUNT: usize = 500;
@@ -40,14 +45,16 @@ struct RequestedEntry {
     url: Vec<u8>,
 }
 
-#[derive(Serialize)]
+#[derive(Serialize, prost::Message)]
 struct ThreatEntry {
+    #[prost(string, tag = "2")]
     url: String,
 }
 
-#[derive(Deserialize)]
+#[derive(Deserialize, prost::Message)]
 #[serde(rename_all = "camelCase")]
 pub(super) struct ClientInfo {
+    #[prost(string, optional, tag = "1")]
     #[serde(alias = "client_id")]
     pub client_id: Option<String>,
 }
@@ -95,10 +102,15 @@ impl ThreatInfo {
     /// Returns the type under which to report `found`: its own if that is requested, otherwise the first requested one.
     ///
     /// A record keeps one type although its feeds may give several, so its type never proves that another does not apply.
-    fn select_threat_type(&self, found: &Match) -> ThreatType {
+    /// A request for only allowlists has no match, since its caller would trust the URL.
+    fn select_threat_type(&self, found: &Match) -> Option<ThreatType> {
         let own_type = found.threat_type.into();
-        let first_type = self.threat_types.iter().find(|&&requested| requested != ThreatType::Unspecified);
-        *first_type.filter(|_| !self.threat_types.contains(&own_type)).unwrap_or(&own_type)
+        let requested_types = || self.threat_types.iter().copied();
+        let first_type =
+            requested_types().find(|&requested| requested != ThreatType::Unspecified && !requested.is_allowlist());
+        let is_allowlist_request = !self.threat_types.is_empty() && requested_types().all(ThreatType::is_allowlist);
+        (!is_allowlist_request)
+            .then(|| first_type.filter(|_| !self.threat_types.contains(&own_type)).unwrap_or(own_type))
     }
 
     /// Every entry applies to every platform.
@@ -108,14 +120,23 @@ impl ThreatInfo {
 }
 
 /// Keys and values are bytes, which protobuf's JSON mapping writes in Base64.
-#[derive(Serialize)]
+#[derive(Serialize, prost::Message)]
 struct MetadataEntry {
+    #[prost(string, tag = "1")]
+    #[serde(serialize_with = "serialize_base64")]
     key: String,
+    #[prost(string, tag = "2")]
+    #[serde(serialize_with = "serialize_base64")]
     value: String,
 }
 
-#[derive(Serialize)]
+fn serialize_base64<S: Serializer>(text: &str, serializer: S) -> Result<S::Ok, S::Error> {
+    serializer.serialize_str(&BASE64_STANDARD.encode(text))
+}
+
+#[derive(Serialize, prost::Message)]
 struct Metadata {
+    #[prost(message, repeated, tag = "1")]
     entries: Vec<MetadataEntry>,
 }
 
@@ -142,9 +163,8 @@ impl ThreatMatch {
         if !is_own_type(found, threat_type) {
             fields.push(("threat_type", found.threat_type.as_str()));
         }
-        let encode_field =
-            |(key, value)| MetadataEntry { key: BASE64_STANDARD.encode(key), value: BASE64_STANDARD.encode(value) };
-        let entries = fields.into_iter().map(encode_field).collect();
+        let entries =
+            fields.into_iter().map(|(key, value)| MetadataEntry { key: key.into(), value: value.into() }).collect();
         Self {
             threat_type,
             platform_type,
@@ -163,8 +183,9 @@ fn is_own_type(found: &Match, threat_type: ThreatType) -> bool {
 #[derive(Serialize)]
 #[serde(rename_all = "camelCase")]
 pub(super) struct FindResponse {
-    #[serde(skip_serializing_if = "Vec::is_empty")]
-    matches: Vec<ThreatMatch>,
+    /// Absent only from an empty response, since `pysafebrowsing` requires it in any other.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    matches: Option<Vec<ThreatMatch>>,
     #[serde(skip_serializing_if = "Vec::is_empty")]
     invalid_urls: Vec<InvalidUrl>,
 }
@@ -175,7 +196,7 @@ impl FindResponse {
         let mut matches = Vec::new();
         for report in &answers.reports {
             let mut typed_matches: Vec<_> =
-                report.matches.iter().map(|found| (found, request.select_threat_type(found))).collect();
+                report.matches.iter().filter_map(|found| Some((found, request.select_threat_type(found)?))).collect();
             typed_matches.sort_by_key(|&(found, threat_type)| !is_own_type(found, threat_type));
             let mut reported_types = BTreeSet::new();
             for (found, threat_type) in typed_matches {
@@ -186,6 +207,14 @@ impl FindResponse {
                 }
             }
         }
-        Self { matches, invalid_urls: answers.list_invalid_urls() }
+        let invalid_urls = answers.list_invalid_urls();
+        Self { matches: (!matches.is_empty() || !invalid_urls.is_empty()).then_some(matches), invalid_urls }
+    }
+
+    pub fn encode_response(self, encoding: Encoding) -> Response {
+        match encoding {
+            Encoding::Json => Json(self).into_response(),
+            Encoding::Protobuf => create_protobuf_response(&protobuf::BinaryFindResponse::from(self)),
+        }
     }
 }

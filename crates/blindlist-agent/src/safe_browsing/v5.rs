@@ -3,48 +3,24 @@
 use std::collections::BTreeSet;
 
 use axum::Json;
-use axum::http::{HeaderMap, header};
 use axum::response::{IntoResponse, Response};
 use blindlist_client::CheckReport;
 use prost::Message;
 use serde::Serialize;
 
 use super::common::{Answers, CacheDuration, InvalidUrl, ThreatType};
+use super::encoding::{Encoding, create_protobuf_response};
 
 const MAX_URL_COUNT: usize = 50;
-const PROTOBUF_TYPE: &str = "application/x-protobuf";
 
-#[derive(Clone, Copy)]
-pub(super) enum Encoding {
-    Json,
-    Protobuf,
-}
-
-pub(super) struct SearchRequest {
-    pub urls: Vec<Vec<u8>>,
-    pub encoding: Encoding,
-}
-
-impl SearchRequest {
-    /// Ignores the other `parameters` of Google's APIs, such as `key`.
-    pub fn new(parameters: Vec<(String, Vec<u8>)>, headers: &HeaderMap) -> Result<Self, String> {
-        let accepted_types = headers.get(header::ACCEPT).and_then(|value| value.to_str().ok()).unwrap_or_default();
-        let mut encoding = if accepted_types.contains("protobuf") { Encoding::Protobuf } else { Encoding::Json };
-        let mut urls = Vec::new();
-        for (name, value) in parameters {
-            match (name.trim_start_matches('$'), value.as_slice()) {
-                ("urls" | "urls[]", _) => urls.push(value),
-                ("alt", b"json") => encoding = Encoding::Json,
-                ("alt", b"proto") => encoding = Encoding::Protobuf,
-                ("alt", _) => return Err(format!("alt is \"{}\"; expected json or proto", value.escape_ascii())),
-                _ => {}
-            }
-        }
-        if !(1..=MAX_URL_COUNT).contains(&urls.len()) {
-            return Err(format!("the query has {} urls parameters; expected 1 to {MAX_URL_COUNT}", urls.len()));
-        }
-        Ok(Self { urls, encoding })
+/// Ignores the other `parameters` of Google's APIs, such as `key`.
+pub(super) fn select_urls(parameters: Vec<(String, Vec<u8>)>) -> Result<Vec<Vec<u8>>, String> {
+    let is_url = |(name, _): &(String, _)| matches!(name.trim_start_matches('$'), "urls" | "urls[]");
+    let urls: Vec<_> = parameters.into_iter().filter(is_url).map(|(_, url)| url).collect();
+    if !(1..=MAX_URL_COUNT).contains(&urls.len()) {
+        return Err(format!("the query has {} urls parameters; expected 1 to {MAX_URL_COUNT}", urls.len()));
     }
+    Ok(urls)
 }
 
 #[derive(Serialize)]
@@ -101,7 +77,7 @@ pub(super) fn create_response(answers: Answers, encoding: Encoding) -> Response 
             };
             let response =
                 BinarySearchResponse { threats: threats.map(convert_threat).collect(), cache_duration, invalid_urls };
-            ([(header::CONTENT_TYPE, PROTOBUF_TYPE)], response.encode_to_vec()).into_response()
+            create_protobuf_response(&response)
         }
     }
 }
