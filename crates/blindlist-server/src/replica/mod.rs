@@ -154,6 +154,7 @@ impl Replica {
         self.peers.reload(replication, secret);
         self.archive.retention_seconds = get_retention_seconds(config.node, replication);
         self.max_version_age = Duration::from_secs(replication.max_version_age_seconds);
+        self.config = config.clone();
         Ok(())
     }
 
