@@ -43,6 +43,18 @@ an empty list and no failed download; otherwise its last entries would stay for 
 **Saved forms.** 23 samples were rewritten as editors and spreadsheets save them. One silent loss showed: a row whose first cell is `#N/A` or `#REF!` was a comment. That, and a no-break space in a value, are fixed.
 STIX times with an offset, which the specification forbids, are skipped with their cause.
 
+## Measurements
+
+TweetFeed's real bundle of a month has 8,343 patterns for URLs, names and addresses; none is skipped, and they give 5,246 distinct entries. Before, the file was refused.
+
+The example `import`, alternately with that of 384b76a, three runs each: `dev` profile, two CPUs of a busy AMD EPYC (family 26). The profile of the JSONL import is flat; memory grows by the entries' text.
+
+| Input | Before | After | Peak memory |
+|---|---|---|---|
+| 2 million names | 2.0 to 2.4 s | 2.1 to 2.8 s | 650 MB, then 825 MB |
+| 1 million JSONL lines | 1.3 to 2.0 s | 2.0 to 2.3 s | 355 MB, then 430 MB |
+| 1 million CSV rows with a note | 2.0 to 2.1 s | 1.4 to 1.7 s | 350 MB, then 415 MB |
+
 ## Still open
 
 - A withdrawal in a column with an unknown name, in unknown words or in free text, is listed. The column is reported as ignored, and `withdrawal_filter` declares it.

@@ -13,12 +13,15 @@ use crate::entry::{Counts, EntryBuffer, MAX_ERROR_TEXT_LINKS, Position, RowHashe
 use crate::entry_set::EntrySet;
 use crate::exceptions::{StatedException, select_exceptions};
 use crate::{
-    Completeness, Ending, Exception, FeedFormat, FileSummary, Import, ImportError, ImportMode, ImportOptions,
-    MAX_LAST_ENTRIES, ParentTags, RefusalReason, SkipReason, SkippedEntry,
+    Ending, Exception, FeedFormat, FileSummary, Import, ImportError, ImportMode, ImportOptions, RefusalReason,
+    SkipReason, SkippedEntry,
 };
 
 /// Bytes of one parallel parse. At most two batches are in memory.
 const BATCH_BYTES: usize = 8 << 20;
+
+/// The entries at the end of a file among which one that is not cancelled is its last entry.
+const MAX_LAST_ENTRIES: usize = 32;
 
 /// Error text may be a host and a sentence, so a plain list with an unreadable line needs this many other entries.
 const MIN_PLAIN_TEXT_ENTRIES: u64 = 2;
@@ -37,8 +40,6 @@ pub(crate) struct Collector<'a> {
     /// See [`EntryBuffer::may_be_empty`], for the current file.
     pub may_be_empty: bool,
     next_change_time: Option<SystemTime>,
-    covered_expressions: Vec<String>,
-    parent_tags: Vec<([u8; 32], ParentTags)>,
     skipped: Vec<SkippedEntry>,
     pub files: Vec<FileSummary>,
 }
@@ -53,8 +54,6 @@ impl<'a> Collector<'a> {
             last_row: RowHashes::default(),
             may_be_empty: false,
             next_change_time: None,
-            covered_expressions: Vec::new(),
-            parent_tags: Vec::new(),
             skipped: Vec::new(),
             files: Vec::new(),
         }
@@ -76,14 +75,8 @@ impl<'a> Collector<'a> {
             skipped_count: 0,
             columns: None,
             ending: Ending::default(),
-            last_entry: None,
-            last_entries: Vec::new(),
             row_count: 0,
             cancelled_count: 0,
-            has_trailer: false,
-            is_gzip: false,
-            completeness: Completeness::Unknown,
-            unterminated_line: None,
         };
         FileCollector {
             collector: self,
@@ -94,6 +87,7 @@ impl<'a> Collector<'a> {
             batch_bytes: 0,
             summary,
             entries: EntrySet::default(),
+            last_entries: Vec::new(),
             cancellations: Cancellations::default(),
             counts: Counts::default(),
             first_skipped: None,
@@ -111,13 +105,6 @@ impl<'a> Collector<'a> {
             self.entries.remove_duplicates(max_records)
         };
         result.map_err(|reason| ImportError { file: None, reason })?;
-        let hashes: Vec<_> = self.files.iter().filter_map(|file| file.unterminated_line?.exclusive_hash).collect();
-        for line in self.files.iter_mut().filter_map(|file| file.unterminated_line.as_mut()) {
-            line.exclusive_hash.take_if(|hash| {
-                let line_count = hashes.iter().filter(|other| *other == hash).count();
-                !(1..=line_count).contains(&self.entries.get_occurrence_count(hash))
-            });
-        }
         let exceptions = select_exceptions(&self.exceptions, &self.entries, &self.important_rules);
         self.retain_exclusive_hashes(&exceptions);
         let (changes, expressions) = self.entries.into_changes();
@@ -127,8 +114,6 @@ impl<'a> Collector<'a> {
             expressions,
             exceptions,
             next_change_time: self.next_change_time,
-            covered_expressions: self.covered_expressions,
-            parent_tags: self.parent_tags,
             skipped: self.skipped,
             skipped_count: self.files.iter().map(|file| file.skipped_count).sum(),
             files: self.files,
@@ -177,6 +162,8 @@ pub(crate) struct FileCollector<'a, 'b, Item> {
     summary: FileSummary,
     /// Apart from the other files' entries, which this file's exceptions do not cancel.
     entries: EntrySet,
+    /// The last distinct entries, in input order.
+    last_entries: Vec<[u8; 32]>,
     cancellations: Cancellations,
     counts: Counts,
     first_skipped: Option<(Position, SkipReason)>,
@@ -223,7 +210,8 @@ impl<Item: Send + Sync + 'static> FileCollector<'_, '_, Item> {
     fn apply_cancellations(&mut self) -> u64 {
         self.cancellations.remove_superseded_withdrawals();
         let removed_counts = self.entries.cancel_entries(&self.cancellations.list_cancelled_hashes());
-        self.summary.last_entries.retain(|hash| !removed_counts.contains_key(hash));
+        self.summary.ending.last_entry =
+            self.last_entries.iter().copied().rfind(|hash| !removed_counts.contains_key(hash));
         let rows = self.cancellations.withdrawals.iter().filter(|(hash, _)| removed_counts.contains_key(hash));
         let positions: HashSet<_> = rows.map(|&(_, position)| position).collect();
         for skipped in self.collector.skipped.iter_mut().filter(|skipped| skipped.reason == SkipReason::NotAThreat) {
@@ -305,12 +293,11 @@ impl<Item: Send + Sync + 'static> FileCollector<'_, '_, Item> {
             self.first_sites.extend(buffer.first_sites);
         }
         self.summary.entry_count += buffer.entries.len() as u64;
-        self.summary.last_entry = buffer.last_entry.or(self.summary.last_entry);
         if !buffer.last_row.hashes.is_empty() {
             self.collector.last_row = buffer.last_row;
         }
         let mut last_entries = Vec::new();
-        let hashes = self.summary.last_entries.iter().chain(buffer.entries.iter().map(|entry| &entry.hash));
+        let hashes = self.last_entries.iter().chain(buffer.entries.iter().map(|entry| &entry.hash));
         for hash in hashes.rev() {
             if last_entries.len() == MAX_LAST_ENTRIES {
                 break;
@@ -318,12 +305,8 @@ impl<Item: Send + Sync + 'static> FileCollector<'_, '_, Item> {
                 last_entries.insert(0, *hash);
             }
         }
-        self.summary.last_entries = last_entries;
-        self.collector.covered_expressions.append(&mut buffer.covered_expressions);
-        self.collector.parent_tags.append(&mut buffer.parent_tags);
-        if buffer.options.searched_expressions.is_empty() {
-            self.entries.append_entries(buffer.entries);
-        }
+        self.last_entries = last_entries;
+        self.entries.append_entries(buffer.entries);
         self.cancellations.append(&mut buffer.cancellations);
         if let Some(columns) = buffer.columns {
             self.summary.columns.get_or_insert_default().merge_report(columns);

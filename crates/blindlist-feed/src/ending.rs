@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::entry::RowHashes;
 use crate::input::count_newlines;
-use crate::{Completeness, FeedFormat, FileSummary, UnterminatedLine};
+use crate::{FeedFormat, FileSummary};
 
 /// The bytes at the end of a file in which a trailer must lie.
 const TAIL_BYTES: usize = 256;
@@ -25,7 +25,7 @@ pub struct Ending {
     pub is_json_document: bool,
     /// Whether only whitespace follows the last line terminator.
     pub ends_with_newline: bool,
-    /// The hash of the last entry, in input order, that no other line cancels.
+    /// The hash of the last entry, in input order, that no other line cancels. `None` if the last 32 are cancelled.
     pub last_entry: Option<[u8; 32]>,
     /// Present if the file may be truncated within its last line. The line is imported; the caller decides.
     pub unterminated_line: Option<UnterminatedLastLine>,
@@ -63,36 +63,21 @@ impl<Reader> LastLineTracker<Reader> {
         if let ([_, ..], [number]) = (&keywords[..], &numbers[..]) { number.parse().ok() } else { None }
     }
 
-    /// Sets `completeness` and `unterminated_line` of `summary`, after the whole text is read. A valid gzip stream
+    /// Completes the `ending` of `summary`, after the whole text is read. A valid gzip stream
     /// proves nothing, since truncated text can be compressed.
     pub fn describe_ending(&self, summary: &mut FileSummary, last_row: &RowHashes) {
         let stated_count = self.parse_trailer();
-        if stated_count.is_some() {
-            summary.completeness = Completeness::Unknown;
-        }
         let counts = [summary.row_count, summary.entry_count + summary.skipped_count];
-        summary.has_trailer = stated_count.is_some_and(|count| counts.contains(&count));
         let (ending, line) = (&mut summary.ending, self.newline_count + 1);
-        ending.has_trailer = summary.has_trailer;
+        ending.has_trailer = stated_count.is_some_and(|count| counts.contains(&count));
         ending.lacks_trailer &= stated_count.is_none();
         ending.is_json_document = summary.format == FeedFormat::Json && !ending.lacks_trailer;
         ending.ends_with_newline = self.is_line_blank;
-        ending.last_entry = summary.last_entries.last().copied();
         let hashes = if last_row.end_line == line { last_row.hashes.clone() } else { Vec::new() };
         let is_delimited =
             summary.format == FeedFormat::Json || (summary.format == FeedFormat::Jsonl && !hashes.is_empty());
         if !(ending.ends_with_newline || ending.has_trailer || is_delimited) {
             ending.unterminated_line = Some(UnterminatedLastLine { line, exclusive_hashes: hashes });
-        }
-        if summary.has_trailer || (summary.format == FeedFormat::Json && summary.completeness == Completeness::Unknown)
-        {
-            summary.completeness = Completeness::Complete;
-        } else if !self.is_line_blank {
-            let line = self.newline_count + 1;
-            let entry_hash = summary.last_entry.filter(|entry| entry.line == line).map(|entry| entry.hash);
-            let is_delimited = summary.format == FeedFormat::Jsonl && entry_hash.is_some();
-            let exclusive_hash = entry_hash.filter(|_| !is_delimited);
-            summary.unterminated_line = Some(UnterminatedLine { line, is_delimited, exclusive_hash });
         }
     }
 }

@@ -11,9 +11,7 @@ use crate::exceptions::StatedException;
 use crate::location::{
     covers_public_suffix, get_site, has_private_address, is_local_host, parse_location, trim_padding,
 };
-use crate::{
-    ColumnReport, ImportMode, ImportOptions, LastEntry, Location, Operation, ParentTags, RefusalReason, SkipReason,
-};
+use crate::{ColumnReport, ImportMode, ImportOptions, Location, Operation, RefusalReason, SkipReason};
 
 /// The most links that error text is assumed to have.
 pub(crate) const MAX_ERROR_TEXT_LINKS: usize = 20;
@@ -135,9 +133,6 @@ pub(crate) struct EntryBuffer {
     /// The last position that [`Counts::rows`] includes.
     counted_position: Option<Position>,
     pub entries: Vec<Entry>,
-    pub covered_expressions: Vec<String>,
-    pub parent_tags: Vec<([u8; 32], ParentTags)>,
-    pub last_entry: Option<LastEntry>,
     /// The sites of the first [`MAX_ERROR_TEXT_LINKS`] entries of a plain list.
     pub first_sites: Vec<String>,
     /// The first skipped entries: `max_skipped_samples`, and at least one for [`RefusalReason::NoValidEntry`].
@@ -162,9 +157,6 @@ impl EntryBuffer {
             position: Position::default(),
             counted_position: None,
             entries: Vec::new(),
-            covered_expressions: Vec::new(),
-            parent_tags: Vec::new(),
-            last_entry: None,
             first_sites: Vec::new(),
             skipped: Vec::new(),
             first_unreadable: None,
@@ -309,16 +301,7 @@ impl EntryBuffer {
             return Err(SkipReason::PublicSuffix);
         }
         self.count_row();
-        if let searched @ [_, ..] = &self.options.searched_expressions[..] {
-            let is_covered = |url: &&CanonicalUrl| url.get_expressions().iter().any(|parent| searched.contains(parent));
-            self.covered_expressions
-                .extend(location.list_urls().filter(is_covered).map(CanonicalUrl::get_entry_expression));
-        }
         for (url, hash) in location.list_urls().zip(location.list_hashes()) {
-            let tags =
-                (self.options.collects_parent_tags && threat_type.is_some()).then(|| ParentTags::from_entry(url));
-            self.parent_tags.extend(tags.filter(|tags| !tags.is_empty()).map(|tags| (hash, tags)));
-            self.last_entry = Some(LastEntry { hash, line: self.position.line + self.extra_line_count });
             self.record_row_hash(hash);
             self.entries.push(Entry {
                 hash,

@@ -16,7 +16,7 @@ use self::lines::LineSyntax;
 use crate::collector::Collector;
 use crate::input::read_up_to;
 use crate::location::{has_prefix, trim_padding};
-use crate::{Completeness, FeedFormat, FeedSettings, RefusalReason};
+use crate::{FeedFormat, FeedSettings, RefusalReason};
 
 const DETECTION_BYTES: usize = 64 << 10;
 const BINARY_DETECTION_BYTES: usize = 512;
@@ -56,7 +56,6 @@ pub(crate) fn parse_feed(mut text: impl Read, file: &Path, collector: &mut Colle
     let has_marker = |line: &str| TRAILER_MARKERS.iter().any(|marker| line.contains(marker));
     let needs_trailer = prefix.starts_with(b"#") && prefix_text.lines().take(MAX_BANNER_LINES).any(has_marker);
     if let Some(summary) = collector.files.last_mut().filter(|_| needs_trailer && settings.format.is_none()) {
-        summary.completeness = Completeness::MissingTrailer;
         summary.ending.lacks_trailer = true;
     }
     Ok(())

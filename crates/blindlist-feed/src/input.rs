@@ -15,12 +15,12 @@ const READ_BUFFER_BYTES: usize = 256 << 10;
 /// Decompressed bytes by which a part of a gzip stream may exceed [`MAX_COMPRESSION_RATIO`].
 const MAX_EXPANSION_BURST_BYTES: u64 = 8 << 20;
 
-/// Returns the text of `reader`, and whether it is compressed. Calls `report_bytes` with the size of each read from it.
+/// Returns the text of `reader`. Calls `report_bytes` with the size of each read from it.
 pub(crate) fn open_text<'a>(
     reader: impl Read + 'a,
     max_file_bytes: u64,
     report_bytes: &'a dyn Fn(u64),
-) -> io::Result<(impl Read + 'a, bool)> {
+) -> io::Result<impl Read + 'a> {
     let reader = InspectingReader::new(limit_size(reader, max_file_bytes), |bytes: &[u8]| {
         report_bytes(bytes.len() as u64);
         Ok(())
@@ -32,7 +32,7 @@ pub(crate) fn open_text<'a>(
     let reader: Box<dyn Read> =
         if is_gzip { Box::new(limit_size(decompress_gzip(reader), max_file_bytes)) } else { Box::new(reader) };
     let reader = DecodeReaderBytesBuilder::new().utf8_passthru(true).strip_bom(true).build(reader);
-    Ok((NewlineNormalizer { reader, follows_carriage_return: false }, is_gzip))
+    Ok(NewlineNormalizer { reader, follows_carriage_return: false })
 }
 
 /// Reads `byte_count` bytes, or fewer at the end of `reader`.

@@ -24,7 +24,6 @@ mod format;
 mod input;
 mod list_line;
 mod location;
-mod parent_tags;
 mod report;
 mod settings;
 mod url_lines;
@@ -42,10 +41,7 @@ pub use entry::get_specificity;
 pub use error::{ImportError, RefusalReason};
 pub use list_line::{ListLine, Operation};
 pub use location::{Location, list_url_columns, parse_location};
-pub use parent_tags::ParentTags;
-pub use report::{
-    ColumnReport, Completeness, Exception, FileSummary, Import, LastEntry, SkipReason, SkippedEntry, UnterminatedLine,
-};
+pub use report::{ColumnReport, Exception, FileSummary, Import, SkipReason, SkippedEntry};
 pub use settings::{
     ColumnName, ConflictWinner, FeedFormat, FeedSettings, Preset, RowCondition, RowConditionError, SettingHint,
 };
@@ -56,9 +52,6 @@ pub const MAX_LINE_BYTES: usize = 16 << 20;
 
 /// Maximum ratio of decompressed to compressed size over several MiB of a gzip stream. Lists stay far below it.
 pub const MAX_COMPRESSION_RATIO: u64 = 150;
-
-/// Maximum length of [`FileSummary::last_entries`].
-pub const MAX_LAST_ENTRIES: usize = 6;
 
 /// Default of [`ImportOptions::max_file_bytes`]: 1 KiB for each of 16 million records.
 pub const DEFAULT_MAX_FILE_BYTES: u64 = 16 << 30;
@@ -93,10 +86,6 @@ pub struct ImportOptions {
     pub max_skipped_samples: usize,
     /// The time at which indicators must be valid. Default: the time of [`new`](Self::new).
     pub now: SystemTime,
-    /// With any of these expressions, the import yields [`Import::covered_expressions`] and no changes. Default: none.
-    pub searched_expressions: Vec<String>,
-    /// Fills [`Import::parent_tags`]. Default: `false`.
-    pub collects_parent_tags: bool,
 }
 
 impl ImportOptions {
@@ -111,8 +100,6 @@ impl ImportOptions {
             max_file_bytes: DEFAULT_MAX_FILE_BYTES,
             max_skipped_samples: 1000,
             now: SystemTime::now(),
-            searched_expressions: Vec::new(),
-            collects_parent_tags: false,
         }
     }
 }
@@ -162,12 +149,11 @@ fn import_sources(
     };
     for (path, reader) in sources {
         let import_source = || {
-            let (text, is_gzip) = input::open_text(reader?, options.max_file_bytes, &report_bytes)?;
+            let text = input::open_text(reader?, options.max_file_bytes, &report_bytes)?;
             let mut text = LastLineTracker::new(text);
             format::parse_feed(&mut text, &path, &mut collector)?;
             let summary = collector.files.last_mut().expect("parse_feed adds a summary");
             text.describe_ending(summary, &collector.last_row);
-            summary.is_gzip = is_gzip;
             let may_be_empty = options.allow_empty
                 || collector.may_be_empty
                 || text.parse_trailer() == Some(0)

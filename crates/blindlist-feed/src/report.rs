@@ -8,39 +8,7 @@ use blindlist_table::Change;
 use serde::{Deserialize, Serialize};
 
 use crate::error::quote_names;
-use crate::{Ending, FeedFormat, ParentTags};
-
-/// What the content of a file shows about a truncation.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Completeness {
-    /// The file is a JSON document, or its last line is a comment that states its number of entries.
-    Complete,
-    /// A truncation at the end of a line would not show.
-    Unknown,
-    /// The file is a known export that ends in a trailer, and has none.
-    MissingTrailer,
-}
-
-/// The last valid entry of a file, in input order.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct LastEntry {
-    /// The hash of its expression.
-    pub hash: [u8; 32],
-    /// The line on which it ends, from 1.
-    pub line: u64,
-}
-
-/// A last line that is not blank and has no line terminator.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct UnterminatedLine {
-    /// The line number, from 1.
-    pub line: u64,
-    /// Whether the syntax shows that the line is complete, as the closing brace of a JSON object does.
-    pub is_delimited: bool,
-    /// The hash of the change that is wrong if the line is truncated. `None` if the line has no entry, its syntax shows
-    /// that it is complete, or a terminated line of the import has the same entry.
-    pub exclusive_hash: Option<[u8; 32]>,
-}
+use crate::{Ending, FeedFormat};
 
 /// A host or URL that a file exempts from its own wider entries, with an `@@` rule or an allow array.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -78,6 +46,8 @@ impl ColumnReport {
         self.preset = self.preset.take().or(other.preset);
         other.used.iter().for_each(|name| self.add_column(name, true));
         other.ignored.iter().for_each(|name| self.add_column(name, false));
+        // A document and its rows may have keys of the same name.
+        self.ignored.retain(|name| !self.used.contains(name));
     }
 }
 
@@ -101,12 +71,6 @@ pub struct Import {
     pub exceptions: Vec<Exception>,
     /// The earliest time after [`now`](crate::ImportOptions::now) at which an indicator starts or ceases to be valid.
     pub next_change_time: Option<SystemTime>,
-    /// The entries that one of [`searched_expressions`](crate::ImportOptions::searched_expressions) covers, cancelled
-    /// ones included.
-    pub covered_expressions: Vec<String>,
-    /// With [`collects_parent_tags`](crate::ImportOptions::collects_parent_tags), the hash and tags of each upsert that
-    /// has any, duplicates and cancelled ones included.
-    pub parent_tags: Vec<([u8; 32], ParentTags)>,
     /// The first skipped entries, in input order, at most `max_skipped_samples`.
     pub skipped: Vec<SkippedEntry>,
     /// Number of skipped entries, including those not in `skipped`.
@@ -141,30 +105,12 @@ pub struct FileSummary {
     /// What the end of the file shows about a truncation.
     #[serde(skip)]
     pub ending: Ending,
-    /// The last valid entry, even if another line cancels it.
-    #[serde(skip)]
-    pub last_entry: Option<LastEntry>,
-    /// The hashes of the last distinct entries that no other line cancels, in input order.
-    #[serde(skip)]
-    pub last_entries: Vec<[u8; 32]>,
     /// Number of lines, records or array elements that have an entry or are skipped.
     #[serde(skip)]
     pub row_count: u64,
     /// Number of entries that an exception or a withdrawn row of the file cancels.
     #[serde(skip)]
     pub cancelled_count: u64,
-    /// Whether the last line is a comment that states the right number of entries.
-    #[serde(skip)]
-    pub has_trailer: bool,
-    /// Whether the file is compressed.
-    #[serde(skip)]
-    pub is_gzip: bool,
-    /// What the content shows about a truncation.
-    #[serde(skip)]
-    pub completeness: Completeness,
-    /// Present if the file may be truncated within its last line. The line is imported; the caller decides.
-    #[serde(skip)]
-    pub unterminated_line: Option<UnterminatedLine>,
 }
 
 /// An entry that was not imported. `Display` gives `file:line: reason`.
@@ -238,7 +184,7 @@ pub enum SkipReason {
     #[error("exception; it lists nothing, and exempts its host or URL from this file's equal and wider entries")]
     Exception,
     /// A file hash, an e-mail address or another indicator that a browser does not open.
-    #[error("indicator type is not a URL, host name or IP address, and no `row_filter` names it")]
+    #[error("indicator type is not a URL, host name or IP address")]
     UnsupportedIndicator,
     /// The record is marked benign or deleted, or has MISP's `to_ids` off.
     #[error("record is marked as benign, deleted or not for detection")]

@@ -11,7 +11,7 @@ use crate::location::{remove_quotes, trim_padding};
 ///
 /// A line may hold any bytes. One that exceeds [`MAX_URL_BYTES`] is cut to a size that still exceeds it.
 pub fn read_url_lines<'a>(reader: impl Read + 'a) -> io::Result<impl Iterator<Item = io::Result<Vec<u8>>> + 'a> {
-    let mut text = BufReader::new(open_text(reader, u64::MAX, &|_| {})?.0);
+    let mut text = BufReader::new(open_text(reader, u64::MAX, &|_| {})?);
     Ok(std::iter::from_fn(move || read_url_line(&mut text).transpose()))
 }
 

@@ -42,6 +42,11 @@ impl<'a> Row<'a> {
     fn get_value(&self, role: Role) -> &'a str {
         self.values[role as usize]
     }
+
+    fn is_exception(&self) -> bool {
+        let value = self.get_value(Role::Exception);
+        !value.is_empty() && parse_flag(value) == Some(true)
+    }
 }
 
 impl ColumnLayout {
@@ -121,9 +126,10 @@ impl ColumnLayout {
         };
         match column.role {
             // Another threat word, such as `spam`, would become the type `other` unnoticed.
-            Role::ThreatType if self.has_list_lines() && !is_empty && parse_threat_type(value).is_none() => {
-                Verdict::from_value(value).filter(|verdict| *verdict > Verdict::Threat)
-            }
+            Role::ThreatType if self.has_list_lines() && !is_empty => match parse_threat_type(value) {
+                Some(_) => Some(Verdict::Threat),
+                None => Verdict::from_value(value).filter(|verdict| *verdict > Verdict::Threat),
+            },
             Role::Type | Role::ThreatType | Role::Status if !is_empty && !CONTAINER_VALUES.contains(&value) => {
                 let is_type = || self.export.is_some() || IndicatorType::from_value(value).is_some();
                 let is_listing = || {
@@ -178,7 +184,7 @@ impl ColumnLayout {
                 parse_location(&text)
                     .map_err(|reason| if is_type { SkipReason::UnsupportedIndicator } else { reason })?;
                 return Err(self.describe_undeclared_value(name, value));
-            } else if parse_flag(row.get_value(Role::Exception)) == Some(true) {
+            } else if row.is_exception() {
                 buffer.add_exception_row(&parse_location(&text)?);
                 return Ok(());
             }

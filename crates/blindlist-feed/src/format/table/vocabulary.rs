@@ -19,7 +19,8 @@ impl Keyword {
 
     /// Keeps other punctuation than `_` and `-`, since `phishing?` is not `phishing`.
     pub fn from_value(value: &str) -> Self {
-        Self::from_bytes(value.split([' ', '\u{a0}', '_', '-']).flat_map(str::bytes))
+        let characters = value.chars().filter(|character| !matches!(character, ' ' | '\u{a0}' | '_' | '-'));
+        Self::from_bytes(characters.map(|character| u8::try_from(character).unwrap_or(u8::MAX)))
     }
 
     fn from_bytes(bytes: impl Iterator<Item = u8>) -> Self {
