@@ -1,53 +1,47 @@
-// The connection to the local agent, through its native messaging host.
+// The connections to the local agent, through its native messaging host.
 
 const HOST_NAME = "org.blindlist.agent";
-/** How much longer than its own check timeout the agent may be silent. */
-const RESPONSE_MARGIN_MS = 2000;
-/** The browser stops a service worker that has had no event or API call for 30 s. */
-const KEEPALIVE_INTERVAL_MS = 20_000;
+const HEARTBEAT_INTERVAL_MS = 1000;
+/** An agent that ignores this many heartbeats has hung. A count does not expire while the browser is suspended. */
+const MAX_MISSED_HEARTBEATS = 5;
+/** During an outage the agent may queue a check for minutes. One without a prefilter match ends after this many. */
+const MAX_OUTAGE_HEARTBEATS = 3;
+const RECONNECT_INTERVAL_MS = 5000;
 /** The agent refuses a longer URL. */
 const MAX_URL_LENGTH = 2 * 1024 * 1024;
-/** Half the backlog at which the agent stops reading, so that pages cannot delay a check until it times out. */
-const MAX_PAGE_BACKLOG = { checkCount: 512, size: 8 * 1024 * 1024 };
-/** The caller of navigations by the user, the browser and extensions. */
-export const BROWSER_CALLER = "#browser";
-
-/** @typedef {{ resolve: (verdict: Verdict) => void, onUpdate: (verdict: Verdict) => void, suspected: boolean, caller: string, isContended: boolean, start: number, size: number }} Check */
 
 /** @type {AgentStatus} */
 const UNAVAILABLE_STATUS = { protection: { state: "off", cause: "agent_unavailable" } };
-/** @type {Set<(status: AgentStatus) => void>} Each is called at every change of the protection. */
+/** @type {Set<(status: AgentStatus) => void>} Each is called at every change of the protection or the version. */
 export const statusListeners = new Set();
 
-/** @param {string} code @param {string} explanation @returns {Verdict} */
-export function createRefusal(code, explanation, suspected = false) {
-  return { status: "refused", code, reason: `${code}: ${explanation}`, suspected };
-}
-
-/** @param {Map<number, Check>} checks @param {number} size That of a further check. */
-function hasCapacity(checks, size) {
-  const totalSize = [...checks.values()].reduce((sum, check) => sum + check.size, size);
-  return checks.size < MAX_PAGE_BACKLOG.checkCount && totalSize <= MAX_PAGE_BACKLOG.size;
-}
-
 class Connection {
-  /** @type {Map<number, Check>} In order of submission. */
+  /** @type {chrome.runtime.Port | undefined} */
+  #port;
+  /** @type {ReturnType<typeof setInterval> | undefined} */
+  #heartbeatTimer;
+  /** @type {Map<number, Check>} The checks at the agent, by ID. */
   #checks = new Map();
-  /** @type {Map<number, Check>} Refused for a timeout. Their answers still count, since a page can slow the browser. */
-  #expiredChecks = new Map();
+  /** @type {Map<string, { sentCount: number, deferred: Check[] }>} The callers that have checks at the agent. */
+  #callers = new Map();
   #nextId = 0;
-  #timeoutMs = RESPONSE_MARGIN_MS;
-  #lookupTimeMs = 0;
-  /** @type {Protection | undefined} */
-  #protection;
-  #port = chrome.runtime.connectNative(HOST_NAME);
-  #timer = setInterval(() => this.#expireChecks(), RESPONSE_MARGIN_MS / 4);
-  isClosed = false;
+  #missedHeartbeatCount = 0;
+  /** Set by the agent's first message. */
+  #lookupTimeMs = NaN;
+  #status = UNAVAILABLE_STATUS;
 
-  constructor() {
-    this.#port.onMessage.addListener((event) => this.#handleEvent(event));
-    this.#port.onDisconnect.addListener(() => this.#close(chrome.runtime.lastError?.message ?? "the port closed"));
+  /** @param {(status: AgentStatus) => void} onStatus */
+  constructor(onStatus = () => {}) {
+    this.onStatus = onStatus;
+  }
+
+  openPort() {
+    if (this.#port) return this.#port;
+    const port = (this.#port = chrome.runtime.connectNative(HOST_NAME));
+    port.onMessage.addListener((event) => this.#handleEvent(event));
+    port.onDisconnect.addListener(() => this.#handleLoss(chrome.runtime.lastError?.message ?? "the port closed"));
     this.requestStatus();
+    return port;
   }
 
   requestStatus() {
@@ -57,133 +51,147 @@ class Connection {
   /** @param {object} message */
   #postMessage(message) {
     try {
-      this.#port.postMessage(message);
+      this.openPort().postMessage(message);
     } catch (error) {
-      this.#close(String(error));
+      this.#handleLoss(String(error));
     }
   }
 
-  /** @param {string} url @param {string} caller @param {Check["onUpdate"]} onUpdate @returns {Promise<Verdict>} */
-  submitCheck(url, caller, onUpdate) {
-    return new Promise((resolve) => {
-      const id = this.#nextId++;
-      // The fragment is not part of any expression, and a URL that is cut here still exceeds the limit.
-      const request = { id, url: url.split("#", 1)[0].slice(0, MAX_URL_LENGTH + 1), caller };
-      const size = JSON.stringify(request).length;
-      if (caller !== BROWSER_CALLER && !hasCapacity(this.#checks, size)) {
-        return resolve(createRefusal("queue_full", "too many checks by pages are unanswered"));
-      }
-      let isContended = false;
-      for (const other of this.#checks.values()) {
-        isContended ||= other.caller !== BROWSER_CALLER;
-        other.isContended ||= caller !== BROWSER_CALLER;
-      }
-      this.#checks.set(id, {
-        resolve,
-        onUpdate,
-        suspected: false,
-        caller,
-        isContended,
-        start: performance.now(),
-        size,
-      });
-      this.#postMessage(request);
-    });
+  /** @param {Check} check */
+  submitCheck(check) {
+    const [id, caller] = [this.#nextId++, this.#callers.get(check.caller) ?? { sentCount: 0, deferred: [] }];
+    caller.sentCount++;
+    this.#callers.set(check.caller, caller);
+    this.#checks.set(id, check);
+    this.#heartbeatTimer ??= setInterval(() => this.#sendHeartbeat(), HEARTBEAT_INTERVAL_MS);
+    this.#postMessage({ id, url: check.url, caller: check.caller });
+  }
+
+  /** @param {(check: Check) => boolean} isCancelled */
+  cancelChecks(isCancelled) {
+    for (const caller of this.#callers.values()) {
+      caller.deferred
+        .filter(isCancelled)
+        .forEach((check) => this.#finishCheck(check, { status: "refused", code: "cancelled" }));
+      caller.deferred = caller.deferred.filter((check) => !isCancelled(check));
+    }
+    this.#checks.forEach((check, id) => isCancelled(check) && this.#postMessage({ command: "cancel", id }));
+  }
+
+  /** The timeout measures the agent's silence and not the age of a check, since a page can create a backlog. */
+  #sendHeartbeat() {
+    if (this.#checks.size === 0) return void (this.#heartbeatTimer = void clearInterval(this.#heartbeatTimer));
+    if (this.#missedHeartbeatCount++ === MAX_MISSED_HEARTBEATS) {
+      return this.#closePort("agent_timeout", `no response within ${MAX_MISSED_HEARTBEATS * HEARTBEAT_INTERVAL_MS} ms`);
+    }
+    this.requestStatus();
+    const { protection } = this.#status;
+    if (protection.state === "protected" || this.#missedHeartbeatCount > 1 || this.#status === UNAVAILABLE_STATUS)
+      return;
+    for (const check of this.#checks.values()) {
+      if (check.verdict || ++check.heartbeatCount <= MAX_OUTAGE_HEARTBEATS) continue;
+      check.resolve({ status: "refused", code: "timeout", reason: `timeout: ${protection.cause}`, protection });
+    }
   }
 
   /** @param {AgentEvent} event */
   #handleEvent(event) {
-    if (event.event === "hello") {
-      this.#timeoutMs = event.check_timeout_ms + RESPONSE_MARGIN_MS;
-      this.#lookupTimeMs = event.lookup_time_ms;
-      return;
-    }
-    if (event.event === "status") {
-      this.#protection = event.protection;
-      return statusListeners.forEach((listener) => listener(event));
-    }
-    if (event.event === "error") return this.#close(event.message);
-    const check = this.#checks.get(event.id) ?? this.#expiredChecks.get(event.id);
+    this.#missedHeartbeatCount = 0;
+    if (event.event === "hello") return void (this.#lookupTimeMs = event.lookup_time_ms);
+    if (event.event === "status") return this.onStatus((this.#status = event));
+    if (event.event === "error") return this.#handleLoss(event.message);
+    const check = this.#checks.get(event.id);
     if (!check) return;
-    if (event.event === "suspected") {
-      if (!check.suspected) check.onUpdate({ status: "suspected", lookupTimeMs: this.#lookupTimeMs });
-      check.suspected = true;
+    if (event.event === "result") return this.#handleResult(event.id, check, event);
+    if (check.verdict?.status === "listed") return;
+    const { version, expression, threat_type } = event;
+    if (expression && threat_type) {
+      check.verdict = { status: "listed", version, matches: [{ expression, threat_type }] };
+      check.resolve(check.verdict);
     } else {
-      const deliverVerdict = this.#checks.delete(event.id) ? check.resolve : check.onUpdate;
-      if (this.#expiredChecks.delete(event.id) && this.#expiredChecks.size === 0) this.requestStatus();
-      const { status, version, matches, code, reason, suspected } = event;
-      const { isContended } = check;
-      deliverVerdict({ status, version, matches, code, reason, suspected, isContended, protection: this.#protection });
+      const lookup = { endTimeMs: Date.now() + this.#lookupTimeMs, durationMs: this.#lookupTimeMs };
+      check.verdict = { status: "suspected", threat_type, lookup };
     }
+    check.onUpdate(check.verdict);
   }
 
-  #expireChecks() {
-    const [oldest] = this.#checks.values();
-    if (!oldest || performance.now() - oldest.start <= this.#timeoutMs) return;
-    const cause = `the agent did not respond within ${this.#timeoutMs} ms`;
-    if (!hasCapacity(this.#expiredChecks, 0)) return this.#close(cause);
-    this.#checks.forEach((check, id) => this.#expiredChecks.set(id, check));
-    this.#refuseChecks(cause);
-  }
-
-  /** @param {string} cause */
-  #close(cause) {
-    this.isClosed = true;
-    clearInterval(this.#timer);
-    this.#port.disconnect();
-    this.#refuseChecks(cause);
-  }
-
-  /** @param {string} cause */
-  #refuseChecks(cause) {
-    for (const { resolve, suspected } of this.#checks.values()) {
-      resolve(createRefusal("agent_unavailable", cause, suspected));
+  /** A check that overflows its caller's queue share waits for another one's result. @param {number} id @param {Check} check @param {Verdict} result */
+  #handleResult(id, check, result) {
+    const caller = this.#callers.get(check.caller) ?? { sentCount: 1, deferred: [] };
+    this.#checks.delete(id);
+    caller.sentCount--;
+    if (result.code === "queue_full" && caller.sentCount > 0 && this.#status.protection.state === "protected") {
+      return void caller.deferred.push(check);
     }
+    this.#finishCheck(check, result);
+    const nextCheck = caller.deferred.shift();
+    if (nextCheck) this.submitCheck(nextCheck);
+    else if (caller.sentCount === 0) this.#callers.delete(check.caller);
+  }
+
+  /** @param {Check} check @param {Verdict} result */
+  #finishCheck({ verdict, resolve, onUpdate }, result) {
+    // A verified decision is final, and the result only adds its detail.
+    if (verdict?.status === "listed") return void (result.status === "listed" && onUpdate(result));
+    const suspected = Boolean(verdict ?? result.suspected);
+    resolve({ threat_type: verdict?.threat_type, ...result, suspected, protection: this.#status.protection });
+  }
+
+  /** An agent that has never responded is not running, which no page can cause. @param {string} cause */
+  #handleLoss(cause) {
+    this.#closePort(Number.isNaN(this.#lookupTimeMs) ? "agent_unavailable" : "connection_lost", cause);
+  }
+
+  /** @param {string} code @param {string} cause */
+  #closePort(code, cause) {
+    this.#port?.disconnect();
+    [this.#port, this.#lookupTimeMs, this.#missedHeartbeatCount] = [undefined, NaN, 0];
+    this.onStatus((this.#status = UNAVAILABLE_STATUS));
+    const checks = [...this.#checks.values(), ...[...this.#callers.values()].flatMap(({ deferred }) => deferred)];
+    checks.forEach((check) => this.#finishCheck(check, { status: "refused", code, reason: `${code}: ${cause}` }));
     this.#checks.clear();
-    statusListeners.forEach((listener) => listener(UNAVAILABLE_STATUS));
+    this.#callers.clear();
   }
 }
 
-// Opened ahead of the first check. An open port also keeps the service worker running.
-let connection = new Connection();
-// A stop during an outage of the agent would lose the refused checks and their timers.
-setInterval(() => connection.isClosed && chrome.runtime.getPlatformInfo(), KEEPALIVE_INTERVAL_MS);
+// The agent stops reading from a connection with a large backlog, so navigations have their own.
+const navigationConnection = new Connection((status) => statusListeners.forEach((listener) => listener(status)));
+const resourceConnection = new Connection();
+const connections = [navigationConnection, resourceConnection];
+
+/** @param {(check: Check) => boolean} isCancelled */
+export const cancelChecks = (isCancelled) => connections.forEach((connection) => connection.cancelChecks(isCancelled));
+
+/** An open port keeps the worker running, and so does each attempt to open one. */
+export function connectAgent() {
+  connections.forEach((connection) => connection.openPort());
+  setTimeout(connectAgent, RECONNECT_INTERVAL_MS);
+}
 
 /**
- * Returns the final verdict for `url`. Every failure is a refusal.
- * @param {string} url
- * @param {string} caller A host name, which the relay reduces to its site, or a name that starts with "#".
- * @param {Check["onUpdate"]} onUpdate Called first if the prefilter matches, and with any answer after a timeout.
+ * Returns the verdict for `url`. Every failure is a refusal.
+ * @param {string} url @param {Caller} caller
+ * @param {Check["onUpdate"]} onUpdate Called at a prefilter match, at a verified decision, and with that one's record.
+ * @param {number} [tabId] That of the held request, for `cancelChecks`.
+ * @returns {Promise<Verdict>}
  */
-export function checkUrl(url, caller, onUpdate = () => {}) {
-  return getConnection().submitCheck(url, caller, onUpdate);
+export function checkUrl(url, { name, isNavigation }, onUpdate = () => {}, tabId = undefined) {
+  // The fragment is not part of any expression, and a URL that is cut here still exceeds the limit.
+  url = url
+    .split("#", 1)[0]
+    .replace(/^ws/, "http")
+    .slice(0, MAX_URL_LENGTH + 1);
+  const connection = isNavigation ? navigationConnection : resourceConnection;
+  return new Promise((resolve) =>
+    connection.submitCheck({ url, caller: name, tabId, resolve, onUpdate, heartbeatCount: 0 }),
+  );
 }
 
 /** @returns {Promise<AgentStatus>} */
 export function fetchStatus() {
   const { promise, resolve } = Promise.withResolvers();
   statusListeners.add(resolve);
-  setTimeout(resolve, RESPONSE_MARGIN_MS, UNAVAILABLE_STATUS);
-  getConnection().requestStatus();
+  setTimeout(resolve, 2 * HEARTBEAT_INTERVAL_MS, UNAVAILABLE_STATUS);
+  navigationConnection.requestStatus();
   return promise.finally(() => statusListeners.delete(resolve));
-}
-
-/**
- * Returns whether the path of a complete download has another file. Returns nothing if the host fails or is too old.
- * @param {chrome.downloads.DownloadItem} download @returns {Promise<boolean | undefined>}
- */
-export async function queryFileReplacement({ filename, fileSize, startTime, endTime = "" }) {
-  const file = {
-    path: filename,
-    size: fileSize,
-    start_time_ms: Date.parse(startTime),
-    end_time_ms: Date.parse(endTime),
-  };
-  const response = await chrome.runtime.sendNativeMessage(HOST_NAME, { download_file: file }).catch(() => undefined);
-  return response?.is_replaced;
-}
-
-function getConnection() {
-  if (connection.isClosed) connection = new Connection();
-  return connection;
 }

@@ -8,12 +8,15 @@ checkbox.checked = Boolean((await chrome.storage.local.get("warnOnRefusal")).war
 checkbox.addEventListener("change", () => chrome.storage.local.set({ warnOnRefusal: checkbox.checked }));
 
 const [tab] = await chrome.tabs.query({ active: true, currentWindow: true });
-const verdict = tab?.id !== undefined && (await sendMessage({ type: "get_verdict", tabId: tab.id }));
+/** @type {AgentStatus & { verdict?: Verdict, holdsRequests: boolean }} */
+const {
+  protection,
+  list_age_seconds: ageSeconds,
+  verdict,
+  holdsRequests,
+} = await sendMessage({ type: "get_status", tabId: tab?.id });
 if (verdict) renderVerdict(verdict);
-
-/** @type {AgentStatus} */
-const { protection, list_age_seconds: ageSeconds } = await sendMessage({ type: "get_status" });
-const { title, reason = "" } = describeProtection(protection);
+const { title, reason = "" } = describeProtection(protection, holdsRequests);
 getElement("protection").textContent = title;
 getElement("protection-reason").textContent = reason;
 if (typeof ageSeconds === "number")

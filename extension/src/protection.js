@@ -24,7 +24,11 @@ const AGE_UNITS = /** @type {const} */ ([
 ]);
 
 /** Returns a title and, unless protection is on, the reason. @param {Protection} protection */
-export function describeProtection({ state, cause }) {
+export function describeProtection({ state, cause }, holdsRequests = true) {
+  if (!holdsRequests && state !== "off") {
+    const reason = "A listed page loads before its warning. Run `blindlist extension install` to change that.";
+    return { title: "Requests are not held", reason };
+  }
   return { title: STATES[state], reason: cause && (CAUSES[cause] ?? cause) };
 }
 

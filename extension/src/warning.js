@@ -1,72 +1,69 @@
-// The warning page. It is not web-accessible, so only the service worker can have written its fragment.
+// The warning page. The query is the key of its state in the worker.
 
 import { getElement, renderVerdict, sendMessage } from "./view.js";
 
 const PROGRESS_INTERVAL_MS = 250;
+/** A history entry stores no longer URL. */
+const MAX_STORED_URL_LENGTH = 65_536;
 
-/** @type {Warning} */
-const warning = JSON.parse(decodeURIComponent(location.hash.slice(1)));
-const { isSubmission, pageTabId: tabId, longUrlId, previousUrl = "about:blank" } = warning;
-/** @type {string | undefined} A prefix of the URL must be neither checked nor opened. */
-const url = longUrlId ? await sendMessage({ type: "get_long_url", longUrlId }) : warning.url;
+/** @type {WarningState | null} The copy in the history entry outlasts the worker and the browser. */
+let state = history.state;
+const port = chrome.runtime.connect({ name: location.search.slice(1) });
+const isSeparate = location.search.endsWith("&separate");
+const ownTabId = chrome.tabs.getCurrent().then((tab) => tab?.id ?? -1);
+const isPending = () => isSeparate && state?.verdict.status === "suspected";
 
-/** Leaves the warning for `url`. A separate tab closes instead. @param {string} url */
-function leaveWarning(url) {
-  if (tabId === undefined) location.replace(url);
-  else window.close();
+async function leaveWarning() {
+  const stepCount = state?.followsDocument ? 2 : 1;
+  if (isSeparate) await chrome.tabs.remove(await ownTabId);
+  else if (history.length > stepCount) history.go(-stepCount);
+  else location.replace("about:blank");
 }
 
-/** @param {string} url */
-async function acceptUrl(url) {
-  await sendMessage({ type: "proceed", url, verdict: warning.verdict, tabId });
-  leaveWarning(isSubmission ? previousUrl : url);
+/** Requests the URL again, in the tab that the warning concerns if that is still open. @param {boolean} isAccepted */
+async function openUrl(isAccepted) {
+  if (!state) return;
+  const { url, verdict, isSubmission, pageTabId = -1 } = state;
+  const pageTab = pageTabId < 0 ? undefined : await chrome.tabs.get(pageTabId).catch(() => undefined);
+  if (isAccepted) await sendMessage({ type: "accept", tabId: pageTab?.id ?? (await ownTabId), url, verdict });
+  if (!isSubmission && !pageTab) return location.replace(url);
+  if (pageTab) await (isSubmission ? chrome.tabs.goBack(pageTabId) : chrome.tabs.update(pageTabId, { url }));
+  await leaveWarning();
 }
 
-/** @param {string} url */
-async function repeatCheck(url) {
-  warning.verdict = await sendMessage({ type: "check", url, caller: warning.caller });
-  if (warning.verdict.status === "not_listed") await acceptUrl(url);
-  else renderVerdict(warning.verdict, url);
-  if (warning.verdict.status === "listed" && tabId !== undefined) {
-    await sendMessage({ type: "replace_page", warning, tabId });
-  }
-}
-
-/** After `lookupTimeMs` the lookup is queued behind others or repeated, and its end is unknown. @param {number} lookupTimeMs */
-function renderProgress(lookupTimeMs) {
-  const [progress, remainingMs] = [getElement("progress"), warning.startTime + lookupTimeMs - Date.now()];
-  if (remainingMs > 0) progress.setAttribute("value", String(1 - remainingMs / lookupTimeMs));
+/** After its end time, the lookup is queued behind others or repeated. */
+function renderProgress() {
+  if (!state?.verdict.lookup) return;
+  const [progress, remainingMs] = [getElement("progress"), state.verdict.lookup.endTimeMs - Date.now()];
+  if (remainingMs > 0) progress.setAttribute("value", String(1 - remainingMs / state.verdict.lookup.durationMs));
   else progress.removeAttribute("value");
   getElement("remaining-time").textContent =
     remainingMs > 0 ? `Up to ${Math.ceil(remainingMs / 1000)} s left` : "This is taking longer than usual";
 }
 
-// Not `history.back()`: the previous entry is the dangerous page if that committed before its verdict arrived.
-getElement("back").addEventListener("click", async () => {
-  // A covered page could cancel an ordinary navigation, so a warning replaces it first.
-  const isClosing =
-    tabId !== undefined &&
-    (await sendMessage({ type: "replace_page", warning: { ...warning, isLeaving: true }, tabId }));
-  if (!isClosing) leaveWarning(previousUrl);
-});
-if (warning.isLeaving) leaveWarning(previousUrl);
-// The page that could not be paused precedes the extension's entries. The history uses the cache, and repeats no submission.
-if (warning.verdict.status === "not_listed") history.go(-1 - (navigation.currentEntry?.index ?? 0));
+/** @param {WarningState} state */
+function renderState({ url, verdict, isSubmission }) {
+  renderVerdict(verdict, url);
+  renderProgress();
+  const returnsToForm = isSubmission && !isPending();
+  getElement("proceed").textContent = returnsToForm
+    ? "Allow this site and return to the form"
+    : "Proceed at my own risk";
+}
 
-renderVerdict(warning.verdict, warning.url);
-if (isSubmission && tabId === undefined) getElement("proceed").textContent = "Allow this site and return to the form";
-const { lookupTimeMs } = warning.verdict;
-if (lookupTimeMs) {
-  getElement("proceed").textContent = "Continue without waiting";
-  renderProgress(lookupTimeMs);
-  setInterval(renderProgress, PROGRESS_INTERVAL_MS, lookupTimeMs);
-}
-if (url) {
-  getElement("proceed").addEventListener("click", () => acceptUrl(url));
-  getElement("retry").addEventListener("click", () => repeatCheck(url));
-  // The check of a restored tab has ended with the previous session.
-  if (warning.verdict.status === "suspected" && !(await sendMessage({ type: "is_cover" }))) await repeatCheck(url);
-} else {
-  getElement("proceed").remove();
-  getElement("retry").remove();
-}
+port.onMessage.addListener((/** @type {WarningState} */ nextState) => {
+  // A later visit of this history entry stays.
+  if (nextState.isLeaving && !state) void Promise.resolve().then(leaveWarning);
+  renderState((state = nextState));
+  // A separate warning can concern a private window.
+  if (!isSeparate && state.url.length <= MAX_STORED_URL_LENGTH) history.replaceState(state, "");
+});
+port.onDisconnect.addListener(() => (document.body.dataset.status ??= "expired"));
+
+getElement("back").addEventListener("click", () => (isPending() ? port.postMessage("leave") : leaveWarning()));
+getElement("retry").addEventListener("click", () => openUrl(false));
+getElement("proceed").addEventListener("click", () =>
+  isPending() && state?.pageTabId !== -1 ? port.postMessage("proceed") : openUrl(true),
+);
+if (state) renderState(state);
+setInterval(renderProgress, PROGRESS_INTERVAL_MS);

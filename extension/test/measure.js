@@ -5,7 +5,7 @@ import { writeFile } from "node:fs/promises";
 import { connect } from "node:net";
 import { dirname, join } from "node:path";
 import { createInterface } from "node:readline";
-import { BINARY_PATH, Cluster, EXTENSION_DIRECTORY, launchBrowser, startPageServer } from "./support.js";
+import { BINARY_PATH, Cluster, EXTENSION_DIRECTORY } from "./support.js";
 
 // Each URL has 6 expressions that no other has, and one URL in 100 is listed instead.
 const urls = Array.from({ length: 2000 }, (_, index) =>
@@ -66,34 +66,9 @@ async function findMatches(batch) {
   return response.ok ? 0 : batch.length;
 }
 
-async function measureExtension() {
-  const userDataDirectory = join(cluster.directory, "browser");
-  await cluster.runCommand(["extension", "register", "--user-data-dir", userDataDirectory]);
-  const [{ server, port }, browser] = [await startPageServer(), await launchBrowser(userDataDirectory)];
-  const page = await browser.newPage();
-  const durations = [];
-  for (let index = 0; index < 11; index++) {
-    await page.goto(`http://start.test:${port}/`);
-    await page.waitForTimeout(500);
-    const start = Date.now();
-    await page.evaluate((url) => void (location.href = url), `http://host-${index}.phishing.test:${port}/`);
-    await page.locator("body.warning[data-status]").waitFor();
-    durations.push(
-      Math.round(
-        (await page.evaluate(() => performance.timeOrigin + performance.getEntriesByType("navigation")[0].duration)) -
-          start,
-      ),
-    );
-  }
-  console.log(`Extension, navigation to loaded warning page: ${durations.sort((a, b) => a - b).join(", ")} ms`);
-  await browser.close();
-  server.close();
-}
-
 measureLibraries();
 await measureAgentSocket();
 await findMatches([]);
 await measureInterface("threatMatches:find, one at a time", singleUrls, 1, findMatches);
 await measureInterface("threatMatches:find, 500 per request", urls, 500, findMatches);
-await measureExtension();
 await cluster.stop();

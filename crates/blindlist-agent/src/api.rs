@@ -8,6 +8,7 @@ use std::os::unix::net::UnixStream;
 use std::path::Path;
 use std::sync::atomic::AtomicUsize;
 use std::sync::{Arc, Mutex, Weak, mpsc};
+use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use blindlist_api::agent_api::{Command, Event, Request};
@@ -23,9 +24,13 @@ use super::backlog::{Backlog, Reservation};
 use blindlist_service::{LocalConnection, RequestGuard, serve_local_api};
 
 const MAX_CONNECTIONS: usize = 256;
+/// How long after a change of version its status event can be sent.
+const VERSION_POLL_INTERVAL: Duration = Duration::from_secs(1);
 
 struct PendingCheck<'a> {
     id: u64,
+    /// Absent unless the client has the check.
+    caller: Option<CallerId>,
     url: String,
     /// When the request was read.
     start_time: Time,
@@ -57,6 +62,7 @@ impl RequestLine {
 enum Output {
     Check(CheckEvent),
     ProtectionChange(Protection),
+    VersionChange,
     /// The response to the command that is pending under this check ID.
     StatusRequest(u64),
 }
@@ -136,11 +142,13 @@ fn read_requests<'a>(
         let mut reservation = backlog.reserve_request()?;
         let Some(line) = read_request(&mut reader, &mut reservation)? else { break };
         let (guard, start_time) = (connection.begin_request(), read_clock().time);
+        let add_pending = |id, caller, url| {
+            lock(&pending.0).insert(check_id, PendingCheck { id, caller, url, start_time, reservation, guard });
+        };
         match line {
             RequestLine::Accepted(Request { id, url, caller }) => {
-                lock(&pending.0)
-                    .insert(check_id, PendingCheck { id, url: url.to_text(), start_time, reservation, guard });
                 let caller = CallerId(caller_hasher.hash_one(&caller));
+                add_pending(id, Some(caller), url.to_text());
                 checker.submit_check(read_clock(), caller, check_id, url.as_bytes(), &events);
             }
             RequestLine::Command(Command::WatchStatus) if !is_subscribed => {
@@ -148,13 +156,19 @@ fn read_requests<'a>(
                 is_subscribed = true;
             }
             RequestLine::Command(Command::WatchStatus) => {
-                lock(&pending.0)
-                    .insert(check_id, PendingCheck { id: 0, url: String::new(), start_time, reservation, guard });
+                add_pending(0, None, String::new());
                 events.0.send(Output::StatusRequest(check_id)).map_err(io::Error::other)?;
             }
+            RequestLine::Command(Command::Cancel { id }) => {
+                let check = lock(&pending.0).iter().find_map(|(&check_id, check)| {
+                    check.caller.filter(|_| check.id == id).map(|caller| (caller, check_id))
+                });
+                if let Some((caller, check_id)) = check {
+                    checker.cancel_check(read_clock(), caller, check_id);
+                }
+            }
             RequestLine::Discarded(RequestId { id }) => {
-                lock(&pending.0)
-                    .insert(check_id, PendingCheck { id, url: String::new(), start_time, reservation, guard });
+                add_pending(id, None, String::new());
                 let update = CheckUpdate::Final(Suspicion::default().into_refusal(Refusal::QueueFull));
                 events.send_event(CheckEvent {
                     check_id,
@@ -213,9 +227,36 @@ impl<R: BufRead> Read for LineReader<R> {
     }
 }
 
-fn create_status_event(status: ClientStatus) -> Event {
-    let ClientStatus { protection, version, list_age_seconds, download_fault, storage_fault, .. } = status;
-    Event::Status { protection, version, list_age_seconds, download_fault, storage_fault }
+/// Finds the changes of version on a connection that has had a status event.
+#[derive(Default)]
+struct StatusWatch {
+    reported_version: Option<u64>,
+    poll_time: Option<Instant>,
+}
+
+impl StatusWatch {
+    fn create_event(&mut self, status: ClientStatus) -> Event {
+        let ClientStatus { protection, version, list_age_seconds, download_fault, storage_fault, .. } = status;
+        *self = Self { reported_version: version, poll_time: Some(Instant::now() + VERSION_POLL_INTERVAL) };
+        Event::Status { protection, version, list_age_seconds, download_fault, storage_fault }
+    }
+
+    /// Returns `None` once `events` has no sender.
+    fn receive_output(&mut self, events: &mpsc::Receiver<Output>, checker: &Checker) -> Option<Output> {
+        while let Some(poll_time) = self.poll_time {
+            match poll_time.checked_duration_since(Instant::now()).map(|timeout| events.recv_timeout(timeout)) {
+                None | Some(Err(mpsc::RecvTimeoutError::Timeout)) => {}
+                Some(result) => return result.ok(),
+            }
+            self.poll_time = Some(Instant::now() + VERSION_POLL_INTERVAL);
+            // The loss of a version is a change of the protection.
+            let version = checker.get_status(read_clock()).version;
+            if version.is_some() && version != self.reported_version {
+                return Some(Output::VersionChange);
+            }
+        }
+        events.recv().ok()
+    }
 }
 
 /// Returns after the reader has ended and every check has its result.
@@ -231,15 +272,20 @@ fn write_events(
         serde_json::to_writer(&mut writer, &event)?;
         writer.write_all(b"\n").and_then(|()| writer.flush())
     };
-    for output in events {
+    let mut watch = StatusWatch::default();
+    while let Some(output) = watch.receive_output(events, checker) {
         let CheckEvent { check_id, update, valid_until, threat_type, .. } = match output {
             Output::Check(event) => event,
             Output::ProtectionChange(protection) => {
-                write_event(create_status_event(ClientStatus { protection, ..checker.get_status(read_clock()) }))?;
+                write_event(watch.create_event(ClientStatus { protection, ..checker.get_status(read_clock()) }))?;
+                continue;
+            }
+            Output::VersionChange => {
+                write_event(watch.create_event(checker.get_status(read_clock())))?;
                 continue;
             }
             Output::StatusRequest(check_id) => {
-                write_event(create_status_event(checker.get_status(read_clock())))?;
+                write_event(watch.create_event(checker.get_status(read_clock())))?;
                 lock(&pending.0).remove(&check_id);
                 continue;
             }

@@ -3,7 +3,6 @@
 mod api;
 mod backlog;
 mod canary;
-mod download_file;
 mod native_messaging;
 mod safe_browsing;
 mod status;

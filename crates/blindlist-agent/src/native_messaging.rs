@@ -1,4 +1,4 @@
-//! The relay between Chromium's native messaging and the agent's Unix socket.
+//! The relay between a browser's native messaging and the agent's Unix socket.
 //!
 //! Both carry the messages of [`blindlist_api::agent_api`]; the browser frames each with its size.
 
@@ -10,42 +10,28 @@ use std::path::Path;
 use blindlist_api::agent_api::{Command, Event, Request};
 use blindlist_api::local_socket::{connect_socket, read_message, write_message};
 use serde::{Deserialize, Serialize};
-
-use crate::download_file::DownloadFile;
+use serde_json::Value;
 
 /// Fits the browser's longest URL, 2 MiB, with JSON escapes.
 const MAX_FRAME_SIZE: u32 = 8 << 20;
-/// The browser closes the port on a message above 1 MiB. The extension displays only the start of an expression.
-const MAX_EXPRESSION_SIZE: usize = 1024;
+/// The browser closes the port on a message above 1 MiB. The extension needs only the start of a URL or an expression.
+const MAX_STRING_SIZE: usize = 1024;
 
 #[derive(Serialize, Deserialize)]
 #[serde(untagged)]
 enum ExtensionMessage {
     Check(Request),
     Command(Command),
-    /// The only message of its connection. The relay answers it without the agent.
-    #[serde(skip_serializing)]
-    FileQuery {
-        download_file: DownloadFile,
-    },
 }
 
 /// Relays between the standard streams and `api_socket` until either side closes.
 pub fn relay_messages(api_socket: &Path) -> io::Result<()> {
     let mut output = io::stdout().lock();
-    if io::stdin().lock().fill_buf()?.is_empty() {
-        return Ok(());
-    }
-    let first_message = read_frame(&mut io::stdin().lock())?;
-    if let ExtensionMessage::FileQuery { download_file } = &first_message {
-        return write_frame(&mut output, &serde_json::json!({ "is_replaced": download_file.is_replaced() }));
-    }
     let result = connect_socket(api_socket).and_then(|stream| {
         let request_stream = stream.try_clone()?;
         std::thread::Builder::new().name("requests".into()).spawn(move || {
             // The shutdown ends the other direction, and the extension refuses its unanswered checks.
-            let _ = relay_request(first_message, &request_stream)
-                .and_then(|()| relay_requests(io::stdin().lock(), &request_stream));
+            let _ = relay_requests(io::stdin().lock(), &request_stream);
             request_stream.shutdown(Shutdown::Both)
         })?;
         relay_events(&stream, &mut output)
@@ -55,39 +41,33 @@ pub fn relay_messages(api_socket: &Path) -> io::Result<()> {
     })
 }
 
-fn relay_requests(mut input: impl BufRead, stream: &UnixStream) -> io::Result<()> {
+fn relay_requests(mut input: impl BufRead, mut stream: &UnixStream) -> io::Result<()> {
     while !input.fill_buf()?.is_empty() {
-        relay_request(read_frame(&mut input)?, stream)?;
+        let mut message = read_frame(&mut input)?;
+        if let ExtensionMessage::Check(Request { caller, .. }) = &mut message {
+            *caller = get_site(caller).to_owned();
+        }
+        write_message(&mut stream, &message)?;
     }
     Ok(())
 }
 
-fn relay_request(mut message: ExtensionMessage, mut stream: &UnixStream) -> io::Result<()> {
-    if let ExtensionMessage::Check(Request { caller, .. }) = &mut message {
-        *caller = get_site(caller).to_owned();
-    }
-    write_message(&mut stream, &message)
-}
-
 fn relay_events(stream: &UnixStream, output: &mut impl Write) -> io::Result<()> {
     let mut reader = BufReader::new(stream);
-    while let Some(mut event) = read_message(&mut reader)? {
-        match &mut event {
-            Event::Result { report, .. } => {
-                // The extension knows the URL.
-                report.url.clear();
-                report.matches.iter_mut().for_each(|found| truncate_expression(&mut found.expression));
-            }
-            Event::Suspected { expression, .. } => expression.iter_mut().for_each(truncate_expression),
-            Event::Hello { .. } | Event::Status { .. } | Event::Error { .. } => {}
-        }
+    while let Some(mut event) = read_message::<Value>(&mut reader)? {
+        truncate_strings(&mut event);
         write_frame(output, &event)?;
     }
     Ok(())
 }
 
-fn truncate_expression(expression: &mut String) {
-    expression.truncate(expression.floor_char_boundary(MAX_EXPRESSION_SIZE));
+fn truncate_strings(value: &mut Value) {
+    match value {
+        Value::String(text) => text.truncate(text.floor_char_boundary(MAX_STRING_SIZE)),
+        Value::Array(items) => items.iter_mut().for_each(truncate_strings),
+        Value::Object(fields) => fields.values_mut().for_each(truncate_strings),
+        Value::Null | Value::Bool(_) | Value::Number(_) => {}
+    }
 }
 
 /// Returns the registrable domain of a host name, so that a site gets no more callers by using subdomains.

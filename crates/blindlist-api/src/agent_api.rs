@@ -27,8 +27,13 @@ const RESPONSE_MARGIN: Duration = Duration::from_secs(10);
 #[derive(Clone, Copy, Serialize, Deserialize)]
 #[serde(tag = "command", rename_all = "snake_case")]
 pub enum Command {
-    /// Asks for an [`Event::Status`] now, and at each change of the protection.
+    /// Asks for an [`Event::Status`] now, and at each change of the protection or the version.
     WatchStatus,
+    /// Withdraws the unsent lookups of a check of this connection. Its result, usually `cancelled`, still follows.
+    Cancel {
+        /// That of the [`Request`].
+        id: u64,
+    },
 }
 
 /// One check.

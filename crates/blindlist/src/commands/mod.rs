@@ -68,7 +68,7 @@ pub enum Command {
     Explain(explain::Arguments),
     /// Compute the machines, topology and bandwidth for a number of online clients
     Plan(plan::Arguments),
-    /// Connect the Chromium extension to an agent
+    /// Install the browser extension, or connect it to an agent
     #[command(subcommand)]
     Extension(extension::Command),
     /// Measure this machine

@@ -1,0 +1,263 @@
+// A stopped worker, floods, outages, private windows and restarts let no listed page through.
+
+import assert from "node:assert/strict";
+import fs from "node:fs";
+import { join } from "node:path";
+import { setTimeout as sleep } from "node:timers/promises";
+import { writeFile } from "./browsers.js";
+import {
+  IS_FIREFOX,
+  PREFILTER_OPTIONS,
+  browser,
+  clickButton,
+  clickLink,
+  cluster,
+  createFalseMatchHost,
+  evaluateInExtension,
+  expectNoRequest,
+  listFiles,
+  listWarnings,
+  openPage,
+  proxy,
+  runScript,
+  saveScreenshot,
+  setUpSuite,
+  site,
+  submitForm,
+  waitForNoWarning,
+  waitForPage,
+  waitForToolbar,
+  waitForWarning,
+  waitUntilChecking,
+} from "./fixture.js";
+import { describe, it } from "./runner.js";
+import { runBlindlist, waitUntil } from "./support.js";
+
+const LISTED_URL = "https://phishing.test/";
+const countChecks = (url) => proxy.checks.filter((check) => check.url === url).length;
+
+const INTERRUPTIONS = {
+  stops: () => browser.stopWorker(),
+  "is killed": async () => process.kill(await browser.findExtensionProcessId(), "SIGKILL"),
+};
+
+function openPrivateWindow(url) {
+  if (!IS_FIREFOX)
+    return evaluateInExtension(`chrome.windows.create({ incognito: true, url: "${url}" }).then(() => true)`);
+  return browser.evaluateInChrome(`(async () => {
+    const privateWindow = OpenBrowserWindow({ private: true });
+    await new Promise((resolve) => privateWindow.addEventListener("load", resolve, { once: true }));
+    await privateWindow.delayedStartupPromise;
+    privateWindow.openTrustedLinkIn("${url}", "current");
+  })()`);
+}
+
+describe("faults", () => {
+  setUpSuite(PREFILTER_OPTIONS);
+
+  for (const [name, interruptWorker] of Object.entries(INTERRUPTIONS)) {
+    it(`keeps holding a page, a frame and a POST if the worker ${name}`, async () => {
+      const [frameUrl, formUrl] = [`${LISTED_URL}frame`, `https://${createFalseMatchHost()}/`];
+      proxy.pauseLookups();
+      await runScript(
+        await openPage("https://frames.test/"),
+        `document.body.innerHTML = "<iframe src=${frameUrl}></iframe>"`,
+      );
+      await clickLink(await openPage("https://site.test/"), LISTED_URL);
+      const formTabId = await submitForm(formUrl);
+      await waitUntil("two warnings show", async () => (await listWarnings()).length === 2 && countChecks(frameUrl));
+      await interruptWorker();
+      await waitUntil("a new worker repeats the checks", () =>
+        [LISTED_URL, frameUrl, formUrl].every((url) => countChecks(url) > 1),
+      );
+      proxy.resumeLookups();
+      await waitForPage(formTabId, formUrl);
+      await waitForWarning("listed");
+      expectNoRequest("phishing.test");
+      assert.deepEqual(
+        site.requests.filter(({ url }) => url === formUrl).map(({ body }) => body),
+        ["amount=5"],
+      );
+    });
+  }
+
+  it("keeps holding while the worker's process is suspended", async () => {
+    const [tabId, processId] = [await openPage("https://site.test/"), await browser.findExtensionProcessId()];
+    process.kill(processId, "SIGSTOP");
+    await clickLink(tabId, `${LISTED_URL}file.txt`);
+    await sleep(4000);
+    process.kill(processId, "SIGCONT");
+    await waitForWarning("listed");
+    expectNoRequest("phishing.test");
+  });
+
+  it("keeps a warning and an exception when the worker stops", async () => {
+    const tabId = await browser.openTab(LISTED_URL);
+    await waitForWarning("listed");
+    await browser.stopWorker();
+    await runScript(tabId, "location.reload()");
+    await waitUntil("the page has reloaded", () =>
+      browser.evaluateScript(tabId, "performance.getEntriesByType('navigation')[0].type === 'reload'"),
+    );
+    await clickButton(await waitForWarning("listed"), "proceed");
+    await waitForPage(tabId, LISTED_URL);
+    await browser.stopWorker();
+    await clickLink(tabId, "/next");
+    await waitForPage(tabId, `${LISTED_URL}next`);
+  });
+
+  const createFlood = (count, url) => `for (let index = 0; index < ${count}; index++) fetch(${url}).catch(() => {})`;
+  for (const [name, script] of Object.entries({
+    "2,000 unlisted URLs": createFlood(2000, "`/${index}?empty`"),
+    "2,000 listed URLs": createFlood(2000, "`https://toolbar.test/${index}`"),
+    "40 URLs of 1 MB": createFlood(40, "`https://toolbar.test/${index}`.padEnd(1e6, 'a')"),
+    "70 sites in frames":
+      "for (let index = 0; index < 70; index++) document.body.append(Object.assign(document.createElement('iframe'), { src: `https://frame-${index}.test/?body=<img src=//toolbar.test/${index}>` }))",
+  })) {
+    it(`blocks a page's popup and serves the user during requests for ${name}`, async () => {
+      await runScript(await openPage("https://flood.test/"), `${script}; open("${LISTED_URL}")`);
+      await openPage(`https://${createFalseMatchHost()}/`);
+      await waitForWarning("listed");
+      ["phishing.test", "toolbar.test"].forEach(expectNoRequest);
+    });
+  }
+
+  it("withdraws the lookups of a page that the tab has left", async () => {
+    const codes = [];
+    proxy.mapEvent = (event) => (codes.push(event.code), [event]);
+    const tabId = await openPage("https://first.test/");
+    await cluster.pauseNodesDuring("b-frontend", async () => {
+      await runScript(
+        tabId,
+        `navigator.sendBeacon("https://toolbar.test/"); setTimeout(() => (location = "https://second.test/"), 300)`,
+      );
+      await waitUntil("the agent has cancelled the lookup", () => codes.includes("cancelled"));
+    });
+    expectNoRequest("toolbar.test");
+  });
+
+  it("blocks while the agent hangs, and checks again on request", async () => {
+    const tabId = await openPage("https://site.test/");
+    await cluster.pauseNodesDuring("agent", async () => {
+      await clickLink(tabId, "https://unlisted.test/");
+      await saveScreenshot("refused", await waitForWarning("refused", /did not answer/));
+      expectNoRequest("unlisted.test");
+    });
+    await clickButton(tabId, "retry");
+    await waitForPage(tabId, "https://unlisted.test/");
+  });
+
+  it("blocks a suspected URL whose connection to the agent is lost", async () => {
+    proxy.pauseLookups();
+    await browser.openTab(LISTED_URL);
+    await waitForWarning("suspected");
+    proxy.closeConnections();
+    await waitForWarning("refused", /probably dangerous/);
+    expectNoRequest("phishing.test");
+  });
+
+  it("blocks a suspected URL and opens an unlisted one while an operator is silent", async () => {
+    await cluster.pauseNodesDuring("b-frontend", async () => {
+      await browser.openTab("https://uncategorized.test/");
+      await saveScreenshot("unconfirmed", await waitForWarning("refused", /probably dangerous/));
+      await openPage("https://unlisted.test/");
+    });
+    await clickButton(await waitForWarning("refused"), "retry");
+    await waitForWarning("listed");
+    expectNoRequest("uncategorized.test");
+  });
+
+  it("opens pages without an agent unless the user prefers warnings, and checks them when it returns", async () => {
+    const setPreference = (warnOnRefusal) =>
+      evaluateInExtension(`chrome.storage.local.set({ warnOnRefusal: ${warnOnRefusal} })`);
+    proxy.agentPath = "/nonexistent";
+    proxy.closeConnections();
+    try {
+      const tabId = await openPage(LISTED_URL);
+      await saveScreenshot("popup-off", await waitForToolbar(LISTED_URL, "?", /not reachable.*Protection is off/));
+      // Headless Firefox displays no notification.
+      if (!IS_FIREFOX) assert.deepEqual(await evaluateInExtension("chrome.notifications.getAll()"), { refusal: true });
+      await setPreference(true);
+      await browser.openTab("https://unlisted.test/");
+      await browser.closeTab(await waitForWarning("refused", /not reachable/));
+      expectNoRequest("unlisted.test");
+      proxy.agentPath = cluster.socketPath;
+      assert.equal(await waitForWarning("listed"), tabId);
+    } finally {
+      proxy.agentPath = cluster.socketPath;
+      await setPreference(false);
+    }
+  });
+
+  it("holds the page that the browser starts with", async () => {
+    await browser.stopBrowser();
+    await browser.startBrowser([LISTED_URL]);
+    await waitForWarning("listed");
+    expectNoRequest("phishing.test");
+  });
+
+  it("holds a restored tab that was listed meanwhile", async () => {
+    await browser.stopBrowser();
+    await browser.restoreSession();
+    await openPage("https://restored.test/");
+    await browser.stopBrowser();
+    await cluster.publishUrls("restored.test/");
+    site.requests.length = 0;
+    await browser.restoreSession();
+    await waitForWarning("listed");
+    expectNoRequest("restored.test");
+  });
+
+  it("prevents bug 2024: holds a page and a download in a private window", async () => {
+    if (!IS_FIREFOX) {
+      // The policy blocks the window until the user's consent, which the profile stores like this.
+      await openPrivateWindow(LISTED_URL);
+      const { id } = await waitUntil("the window opens", async () =>
+        (await browser.listTabs()).find(({ url }) => url === LISTED_URL),
+      );
+      await waitUntil("the browser blocks it", async () =>
+        /Blindlist/.test(await browser.evaluateScript(id, "document.body.innerText")),
+      );
+      await browser.stopBrowser();
+      const path = join(browser.profileDirectory, "Default/Preferences");
+      const preferences = JSON.parse(fs.readFileSync(path, "utf8"));
+      preferences.extensions.settings[browser.extensionId].incognito = true;
+      writeFile(path, preferences);
+      await browser.startBrowser();
+      await waitUntilChecking();
+    }
+    await openPrivateWindow(`${LISTED_URL}file.txt`);
+    await browser.closeTab(await waitForWarning("listed"));
+    await openPrivateWindow(LISTED_URL);
+    const warningTabId = await waitForWarning("listed");
+    expectNoRequest("phishing.test");
+    assert.deepEqual(listFiles(), []);
+    await clickButton(warningTabId, "proceed");
+    await waitUntil("the page opens", () => site.findRequests("phishing.test").length);
+    await waitForNoWarning();
+    assert.deepEqual(
+      await evaluateInExtension(
+        `chrome.tabs.query({ url: "${LISTED_URL}" }).then((tabs) => tabs.map((tab) => tab.incognito))`,
+      ),
+      [true],
+    );
+  });
+
+  it("uses the user's own registration, and ends with the uninstallation", async () => {
+    await browser.stopBrowser();
+    await cluster.runCommand(["extension", "register"]);
+    proxy.checks.length = 0;
+    await browser.startBrowser([LISTED_URL]);
+    await waitForWarning("listed");
+    assert.deepEqual(proxy.checks, []);
+    await browser.stopBrowser();
+    runBlindlist("extension", "uninstall");
+    await browser.startBrowser();
+    if (IS_FIREFOX)
+      assert.equal(
+        await browser.evaluateInChrome(`Services.policies.isAllowed("uninstall-extension:extension@blindlist.org")`),
+        true,
+      );
+    else await waitUntil("the worker has ended", async () => !(await browser.findWorker()));
+  });
+});

@@ -1,0 +1,139 @@
+// The test site, and a proxy that delays the events of a real agent.
+
+import { execFileSync } from "node:child_process";
+import http from "node:http";
+import https from "node:https";
+import net from "node:net";
+import { createInterface } from "node:readline";
+import { text } from "node:stream/consumers";
+import { setTimeout as sleep } from "node:timers/promises";
+
+export const FILE_SIZE = 1_000_000;
+
+/**
+ * Serves every host on ports 80 and 443. `?redirect=URL` redirects, `?body=TEXT` is the content, `?empty` has
+ * status 204, and `?sandbox` an opaque origin. The path's extension gives the type, and a `.txt` file is a download.
+ */
+export class Site {
+  /** The method, URL and body of each request. */
+  requests = [];
+  /** Whether downloads stop at half their size. */
+  stallsDownloads = false;
+  delayMs = 0;
+
+  constructor() {
+    const options = "req -x509 -newkey rsa:2048 -nodes -subj /CN=site.test -keyout - -out -".split(" ");
+    const pem = execFileSync("openssl", options, { stdio: "pipe" });
+    const maxHeaderSize = 4 << 20;
+    this.servers = [
+      http.createServer({ maxHeaderSize }).listen(80, "127.0.0.1"),
+      https.createServer({ maxHeaderSize, key: pem, cert: pem }).listen(443, "127.0.0.1"),
+    ];
+    for (const server of this.servers) {
+      server.on("request", (request, response) => this.#handleRequest(request, response));
+      server.on("upgrade", (request, socket) => (this.#recordRequest(request), socket.destroy()));
+      server.on("secureConnection", (socket) => String(socket.servername).startsWith("http-only.") && socket.destroy());
+    }
+  }
+
+  #recordRequest({ method, headers, url, socket }, body = "") {
+    const fullUrl = `${socket.encrypted ? "https" : "http"}://${headers.host}${url}`;
+    if (url !== "/favicon.ico") this.requests.push({ method, url: fullUrl, body, referrer: headers.referer });
+  }
+
+  async #handleRequest(request, response) {
+    this.#recordRequest(request, await text(request).catch(() => "(aborted)"));
+    if (this.delayMs) await sleep(this.delayMs);
+    const { pathname, searchParams } = new URL(request.url, "http://site.test");
+    if (searchParams.has("redirect")) return response.writeHead(307, { location: searchParams.get("redirect") }).end();
+    if (searchParams.has("empty")) return response.writeHead(204).end();
+    if (pathname.endsWith(".txt")) return this.#sendFile(request, response);
+    if (searchParams.has("sandbox")) response.setHeader("content-security-policy", "sandbox allow-scripts");
+    const type = pathname.endsWith(".js") ? "text/javascript" : "text/html";
+    response.writeHead(200, { "content-type": type, "access-control-allow-origin": "*", "cache-control": "no-cache" });
+    response.end(searchParams.get("body") ?? (type === "text/html" ? "<!doctype html><h1>Page</h1>" : ""));
+  }
+
+  #sendFile(request, response) {
+    const offset = Number(/bytes=(\d+)/.exec(request.headers.range)?.[1] ?? 0);
+    response.writeHead(offset ? 206 : 200, {
+      "content-type": "application/octet-stream",
+      "content-disposition": "attachment",
+      "content-length": FILE_SIZE - offset,
+      "accept-ranges": "bytes",
+      etag: '"1"',
+      ...(offset && { "content-range": `bytes ${offset}-${FILE_SIZE - 1}/${FILE_SIZE}` }),
+    });
+    if (this.stallsDownloads) response.write(Buffer.alloc((FILE_SIZE - offset) / 2, "a"));
+    else response.end(Buffer.alloc(FILE_SIZE - offset, "a"));
+  }
+
+  findRequests(prefix) {
+    return this.requests.filter(({ url }) => url.replace(/^https?:\/\//, "").startsWith(prefix));
+  }
+
+  closeConnections() {
+    this.servers.forEach((server) => server.closeAllConnections());
+  }
+
+  stopServers() {
+    this.closeConnections();
+    this.servers.forEach((server) => server.close());
+  }
+}
+
+/** Sits between the relay and the agent, so that a test decides how long a lookup takes. */
+export class AgentProxy {
+  /** The requests that the agent has received. */
+  checks = [];
+  /** Replaces an event by any number of events. */
+  mapEvent = (event) => [event];
+  #sockets = new Set();
+  /** The withheld writes, while lookups are paused. */
+  #delayedWrites;
+
+  constructor(path, agentPath) {
+    this.agentPath = agentPath;
+    this.server = net.createServer((relay) => this.#forwardConnection(relay)).listen(path);
+  }
+
+  #forwardConnection(relay) {
+    const [agent, suspectedIds] = [net.connect(this.agentPath), new Set()];
+    for (const socket of [relay, agent]) {
+      this.#sockets.add(socket);
+      socket.on("error", () => {}).on("close", () => [relay, agent].forEach((other) => other.destroy()));
+    }
+    const readMessages = (socket, handleMessage) =>
+      createInterface(socket)
+        .on("error", () => {})
+        .on("line", (line) => handleMessage(JSON.parse(line)));
+    relay.pipe(agent);
+    readMessages(relay, ({ url, caller }) => url && this.checks.push({ url: url.slice(0, 200), caller }));
+    readMessages(agent, (event) => {
+      const writeEvent = () => this.mapEvent(event).forEach((mapped) => relay.write(`${JSON.stringify(mapped)}\n`));
+      if (this.#delayedWrites && suspectedIds.has(event.id)) this.#delayedWrites.push(writeEvent);
+      else writeEvent();
+      if (event.event === "suspected") suspectedIds.add(event.id);
+    });
+  }
+
+  /** Withholds every event that follows the prefilter's `suspected`. */
+  pauseLookups() {
+    this.#delayedWrites ??= [];
+  }
+
+  resumeLookups() {
+    this.#delayedWrites?.forEach((writeEvent) => writeEvent());
+    this.#delayedWrites = undefined;
+  }
+
+  closeConnections() {
+    this.#sockets.forEach((socket) => socket.destroy());
+    this.#sockets.clear();
+  }
+
+  stopServer() {
+    this.closeConnections();
+    this.server.close();
+  }
+}

@@ -1,0 +1,349 @@
+// What the user sees and can choose, and the documents and downloads that no held request precedes.
+
+import assert from "node:assert/strict";
+import fs from "node:fs";
+import { join } from "node:path";
+import { DOWNLOAD_DIRECTORY } from "./browsers.js";
+import {
+  IS_FIREFOX,
+  PREFILTER_OPTIONS,
+  browser,
+  clickButton,
+  clickLink,
+  cluster,
+  createFalseMatchHost,
+  createPageUrl,
+  evaluateInExtension,
+  expectNoRequest,
+  listFiles,
+  listWarnings,
+  openPage,
+  proxy,
+  runScript,
+  saveScreenshot,
+  setUpSuite,
+  site,
+  submitForm,
+  waitForFile,
+  waitForNoWarning,
+  waitForPage,
+  waitForToolbar,
+  waitForWarning,
+} from "./fixture.js";
+import { describe, it } from "./runner.js";
+import { FILE_SIZE } from "./servers.js";
+import { waitUntil } from "./support.js";
+
+const LISTED_URL = "https://phishing.test/login";
+const listRequests = (prefix) => site.findRequests(prefix).map(({ method, body }) => `${method} ${body}`.trim());
+
+async function followLink(url) {
+  const tabId = await openPage("https://site.test/");
+  await clickLink(tabId, url);
+  return tabId;
+}
+
+describe("warnings", () => {
+  setUpSuite(PREFILTER_OPTIONS);
+
+  it("warns provisionally, confirms in the page's tab, and goes back", async () => {
+    proxy.pauseLookups();
+
+    const tabId = await followLink(LISTED_URL);
+    await saveScreenshot("suspected", await waitForWarning("suspected", /Suspected deceptive site/));
+    proxy.resumeLookups();
+    assert.equal(await waitForWarning("listed", /Deceptive site[^]*Example Bank/), tabId);
+    await saveScreenshot("warning", tabId);
+    await clickButton(tabId, "back");
+    await waitForPage(tabId, "https://site.test/");
+    expectNoRequest("phishing.test");
+  });
+
+  it("goes back before the verdict", async () => {
+    proxy.pauseLookups();
+    const tabId = await followLink(LISTED_URL);
+    await clickButton(await waitForWarning("suspected"), "back");
+    await waitForNoWarning();
+    await waitForPage(tabId, "https://site.test/");
+    expectNoRequest("phishing.test");
+  });
+
+  it("goes back to a blank page if there is no previous page", async () => {
+    await runScript(await openPage("https://site.test/"), `open("${LISTED_URL}")`);
+    const tabId = await waitForWarning("listed");
+    await clickButton(tabId, "back");
+    await waitForPage(tabId, "about:blank");
+  });
+
+  it("confirms at a verified decision, and keeps that after a refusal", async () => {
+    proxy.pauseLookups();
+    const decision = { version: 1, expression: "phishing.test/", threat_type: "phishing" };
+    proxy.mapEvent = (event) => (event.event === "suspected" ? [event, { ...event, ...decision }] : [event]);
+    await followLink(LISTED_URL);
+    await waitForWarning("listed", /Deceptive site/);
+    proxy.resumeLookups();
+    await waitForWarning("listed", /Example Bank/);
+    const refusal = { status: "refused", code: "no_response", matches: [], verified_threat_type: "malware" };
+    proxy.mapEvent = (event) => [event.status === "listed" ? { ...event, ...refusal } : event];
+    await browser.closeTab((await listWarnings())[0].id);
+    await browser.openTab(LISTED_URL);
+    await waitForWarning("refused", /This site distributes malware/);
+    expectNoRequest("phishing.test");
+  });
+
+  it("sends the POST of a false match exactly once, with its referrer", async () => {
+    const host = createFalseMatchHost();
+    proxy.pauseLookups();
+    const tabId = await submitForm(`http://${host}/pay`);
+    await waitForWarning("suspected");
+    expectNoRequest(host);
+    proxy.resumeLookups();
+    await waitForPage(tabId, `http://${host}/pay`);
+    await waitForNoWarning();
+    await waitForToolbar(`http://${host}/pay`, "", /Not listed/);
+    assert.deepEqual(site.findRequests(host), [
+      { method: "POST", url: `http://${host}/pay`, body: "amount=5", referrer: "http://form.test/" },
+    ]);
+  });
+
+  it("opens a false match in a popup", async () => {
+    const host = createFalseMatchHost();
+    proxy.pauseLookups();
+    await runScript(await openPage("https://site.test/"), `open("https://${host}/", "", "width=600,height=500")`);
+    await waitForWarning("suspected");
+    proxy.resumeLookups();
+    await waitUntil("the request arrives", () => site.findRequests(host).length);
+    await waitForNoWarning();
+  });
+
+  it("requests the download of a false match once", async () => {
+    const host = createFalseMatchHost();
+    await followLink(`https://${host}/file.txt`);
+    await waitForFile(FILE_SIZE);
+    await waitForNoWarning();
+    assert.deepEqual(listRequests(host), ["GET"]);
+  });
+
+  it("sends the held POST once if the user proceeds before the verdict", async () => {
+    proxy.pauseLookups();
+    const tabId = await submitForm(LISTED_URL);
+    await clickButton(await waitForWarning("suspected"), "proceed");
+    await waitForPage(tabId, LISTED_URL);
+    proxy.resumeLookups();
+    await waitForToolbar(LISTED_URL, "!", /Deceptive site/);
+    await waitForNoWarning();
+    assert.deepEqual(listRequests("phishing.test"), ["POST amount=5"]);
+  });
+
+  it("returns to the form of a listed POST, which the user can then send", async () => {
+    const tabId = await submitForm(LISTED_URL);
+    await clickButton(await waitForWarning("listed", /return to the form/), "proceed");
+    await waitUntil("the form shows", () => browser.evaluateScript(tabId, "document.forms.length"));
+    expectNoRequest("phishing.test");
+    await runScript(tabId, "document.forms[0].submit()");
+    await waitForPage(tabId, LISTED_URL);
+    assert.deepEqual(listRequests("phishing.test"), ["POST amount=5"]);
+  });
+
+  it("proceeds to one host in one tab, with its subresources and downloads", async () => {
+    const tabId = await followLink(LISTED_URL);
+    await clickButton(await waitForWarning("listed"), "proceed");
+    await waitForPage(tabId, LISTED_URL);
+    assert.equal(await browser.evaluateScript(tabId, "fetch('/data').then(({ status }) => status)"), 200);
+    await clickLink(tabId, "/file.txt");
+    await waitForFile(FILE_SIZE);
+    const otherTabId = await browser.openTab(`${LISTED_URL}/other`);
+    assert.equal(await waitForWarning("listed"), otherTabId);
+    await browser.closeTab(otherTabId);
+    await clickLink(tabId, "https://www.phishing.test/");
+    assert.equal(await waitForWarning("listed"), tabId);
+    ["phishing.test/login/other", "www.phishing.test"].forEach(expectNoRequest);
+  });
+
+  it("proceeds to a site without HTTPS after the browser's upgrade", async () => {
+    // Chromium upgrades no host under .test.
+    await cluster.publishUrls("http-only.example.com/");
+    const tabId = await followLink("http://http-only.example.com/");
+    await clickButton(await waitForWarning("listed"), "proceed");
+    await waitForPage(tabId, "http://http-only.example.com/");
+  });
+
+  it("closes the provisional warning of an aborted navigation, and leaves the next page", async () => {
+    proxy.pauseLookups();
+    // Chromium runs no command in a tab whose navigation is pending.
+    const tabId = await openPage("https://site.test/");
+    await runScript(
+      tabId,
+      `self.channel = new BroadcastChannel("test"); channel.onmessage = () => (location = "/next"); location = "${LISTED_URL}"`,
+    );
+    await waitForWarning("suspected");
+    await runScript(await openPage("https://site.test/"), `new BroadcastChannel("test").postMessage(0)`);
+    await waitForPage(tabId, "https://site.test/next");
+    await waitForNoWarning();
+    proxy.resumeLookups();
+    await browser.openTab("https://toolbar.test/");
+    await waitForWarning("listed", /unwanted software/);
+    await waitForPage(tabId, "https://site.test/next");
+  });
+
+  it("does not close a warning's tab in which the user has opened another page", async () => {
+    proxy.pauseLookups();
+    await followLink(LISTED_URL);
+    const warningTabId = await waitForWarning("suspected");
+    await runScript(warningTabId, `location = "https://site.test/other"`);
+    await waitForPage(warningTabId, "https://site.test/other");
+    proxy.resumeLookups();
+    await waitForWarning("listed");
+    await waitForPage(warningTabId, "https://site.test/other");
+  });
+
+  it("renders list text and URLs as text", async () => {
+    await browser.openTab("https://bank.test@markup.test/<b>bold</b>");
+    const tabId = await waitForWarning("listed", /Address\s+https:\/\/markup\.test[^]*<img src=x onerror=/);
+    assert.equal(await browser.evaluateScript(tabId, "document.querySelectorAll('dd *').length"), 0);
+  });
+
+  it("warns about a URL of 1 MB, and proceeds to all of it", async () => {
+    const tabId = await openPage("https://site.test/");
+    await runScript(tabId, `location = "http://phishing.test/?".padEnd(1_000_000, "a")`);
+    await clickButton(await waitForWarning("listed"), "proceed");
+    await waitUntil("the request arrives", () => site.findRequests("phishing.test")[0]?.url.length === 1_000_000);
+  });
+
+  it("gives a web page no access to the worker, and no warning with its own text", async () => {
+    const [tabId, warningUrl] = [await openPage("https://site.test/"), `${browser.extensionUrl}src/warning.html`];
+    assert.equal(await browser.evaluateScript(tabId, "typeof globalThis.chrome?.runtime"), "undefined");
+    await runScript(tabId, `location = "${warningUrl}?${encodeURIComponent(JSON.stringify({ url: LISTED_URL }))}"`);
+    await saveScreenshot("expired", await waitForWarning("expired", /^(?![^]*(Proceed|phishing))/));
+  });
+
+  it("shows the protection and the age of the list", async () => {
+    await openPage("https://site.test/");
+    const pattern = /Not listed.*Protection is on.*The list was published \d+ (second|minute)s? ago/;
+    await saveScreenshot("popup", await waitForToolbar("https://site.test/", "", pattern));
+  });
+
+  it("replaces the open tabs that a new version lists, and no other", async () => {
+    const falseMatchUrl = `https://${createFalseMatchHost()}/`;
+    const otherTabIds = [await openPage("https://site.test/"), await openPage(falseMatchUrl)];
+    const tabId = await followLink("https://later.test/");
+    await waitForPage(tabId, "https://later.test/");
+    await cluster.publishUrls("later.test/");
+    assert.equal(await waitForWarning("listed"), tabId);
+    await clickButton(tabId, "back");
+    await waitForPage(tabId, "https://site.test/");
+    await waitForPage(otherTabIds[0], "https://site.test/");
+    await waitForPage(otherTabIds[1], falseMatchUrl);
+  });
+
+  it("warns about a page that returns from the history after it was listed", async () => {
+    const tabId = await openPage("https://history.test/");
+    await clickLink(tabId, "https://site.test/");
+    await waitForPage(tabId, "https://site.test/");
+    await cluster.publishUrls("history.test/");
+    await runScript(tabId, "history.back()");
+    await waitForWarning("listed");
+  });
+
+  it("warns about a listed page that a service worker answers", async () => {
+    const script = "onfetch = (event) => event.respondWith(new Response('Login'))";
+    const tabId = await openPage("http://offline.localhost/");
+    await browser.evaluateScript(
+      tabId,
+      `navigator.serviceWorker.register("${createPageUrl("/worker.js", script)}").then(() => navigator.serviceWorker.ready).then(() => true)`,
+    );
+    await browser.closeTab(tabId);
+    await cluster.publishUrls("offline.localhost/");
+    await followLink("http://offline.localhost/login");
+    await waitForWarning("listed");
+  });
+
+  for (const [name, script] of Object.entries({
+    "changes its URL 100 times": "for (let index = 0; index < 100; index++) history.replaceState(null, '', index)",
+    "asks to stay": "onbeforeunload = (event) => event.preventDefault()",
+    "opens dialogs in a loop": "while (true) alert('Call support')",
+    "never yields": "onbeforeunload = () => {}; while (true);",
+    "stops every navigation": "setInterval(stop)",
+    "moves between blob: documents":
+      "location = URL.createObjectURL(new Blob(['<script>setInterval(stop)<\\/script>'], { type: 'text/html' }))",
+  })) {
+    it(`removes a page that takes a listed URL and ${name}`, async () => {
+      const tabId = await openPage("https://shared-host.test/");
+      await runScript(tabId, `history.pushState(null, "", "/downloads/"); ${script}`);
+      await waitUntil(
+        "the page is gone",
+        async () => !(await browser.listTabs()).some(({ url }) => url.includes("shared-host.test")),
+      );
+      await waitForWarning("listed", /distributes malware/);
+    });
+  }
+
+  /** Starts a download of `url`, and interrupts it at half its size. Returns its ID. */
+  async function startInterruptedDownload(url) {
+    site.stallsDownloads = true;
+    await followLink(url);
+    const findDownload = async () => (await evaluateInExtension(`chrome.downloads.search({ url: "${url}" })`))[0];
+    await waitUntil("the download has started", () =>
+      listFiles().some((name) => fs.statSync(join(DOWNLOAD_DIRECTORY, name)).size),
+    );
+    const { id } = await waitUntil("the download has an item", findDownload);
+    await evaluateInExtension(`chrome.downloads.pause(${id})`);
+    site.closeConnections();
+    return id;
+  }
+
+  /** Firefox's API resumes fewer downloads than its list does. */
+  function resumeDownload(id) {
+    if (!IS_FIREFOX) return evaluateInExtension(`chrome.downloads.resume(${id})`);
+    return browser.evaluateInChrome(`(async () => {
+      const { Downloads } = ChromeUtils.importESModule("resource://gre/modules/Downloads.sys.mjs");
+      void (await (await Downloads.getList(Downloads.ALL)).getAll()).at(-1).start().catch(() => {});
+    })()`);
+  }
+
+  const getDownload = async (id) => (await evaluateInExtension(`chrome.downloads.search({ id: ${id} })`))[0];
+
+  it("cancels a download that is resumed after it was listed", async () => {
+    const id = await startInterruptedDownload("https://resumed.test/file.txt");
+    await cluster.publishUrls("resumed.test/");
+    await resumeDownload(id);
+    await waitForWarning("listed");
+    await waitUntil("no file remains", () => listFiles().length === 0);
+    assert.equal((await getDownload(id)).error, "USER_CANCELED");
+  });
+
+  it(
+    "cancels a download that is retried after it was listed",
+    { skip: IS_FIREFOX && "a retry is a resumption" },
+    async () => {
+      await evaluateInExtension(
+        `chrome.downloads.cancel(${await startInterruptedDownload("https://retried.test/file.txt")})`,
+      );
+      site.stallsDownloads = false;
+      await cluster.publishUrls("retried.test/");
+      const tabId = await openPage("chrome://downloads/");
+      const button =
+        "document.querySelector('downloads-manager').shadowRoot.querySelector('downloads-item').shadowRoot.querySelector('#retry')";
+      await waitUntil("Retry is clicked", () => browser.evaluateScript(tabId, `(${button}.click(), true)`));
+      await waitForWarning("listed", /retried\.test/);
+      await waitUntil("no file remains", () => listFiles().length === 0);
+    },
+  );
+
+  it("completes a resumed download that is a false match", async () => {
+    const id = await startInterruptedDownload(`https://${createFalseMatchHost()}/file.txt`);
+    site.stallsDownloads = false;
+    await resumeDownload(id);
+    await waitForFile(FILE_SIZE);
+    await waitForNoWarning();
+  });
+
+  it("keeps a complete file when its URL is listed", async () => {
+    const tabId = await openPage("https://complete.test/");
+    await clickLink(tabId, "/file.txt");
+    await waitForFile(FILE_SIZE);
+    await cluster.publishUrls("complete.test/");
+    await waitForWarning("listed");
+    assert.deepEqual(listFiles(), ["file.txt"]);
+  });
+});
