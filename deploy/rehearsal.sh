@@ -36,6 +36,9 @@ copy_site() {
 # print_restart_command PARTY: prints the --command of `blindlist rolling-restart`.
 print_restart_command() { echo "site=$site $function_command restart_nodes $1 --host \"\$BLINDLIST_HOST\""; }
 
+# Stands for the installation of the package on every machine. The rehearsal runs whichever `blindlist` is on the PATH.
+install_package() { hash -r; }
+
 # erase_data PARTY and erase_host HOST simulate the loss of a party's data, and of a host with its data and its keys.
 erase_data() { stop_nodes "$1" && rm -r "$1/data/$site"; }
 

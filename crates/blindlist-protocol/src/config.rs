@@ -22,7 +22,7 @@ pub struct ClientConfig {
     pub trust: TrustAnchors,
     /// The frontends of operator A and of operator B.
     pub directories: [Signed<Directory>; 2],
-    /// The statements of the parties that have rotated their root. Clients of release 0.2.0 reject a file with any.
+    /// The statements of the parties that have rotated their root.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub key_statements: Vec<Signed<KeyStatement>>,
 }

@@ -10,7 +10,6 @@
 //! | `N-DIGEST.index` with the digest of N's name | Once an operator has rotated its root, the key statements that verify the receipts | Two weeks |
 //! | `N-DIGEST.snapshot` | The whole prefilter, at each multiple of 256 and when later deltas exceed an eighth of it | A day after its successor; at most 12 |
 //! | `N-DIGEST.chunks` | The snapshot's manifest and the digests of its 64 chunks | With the snapshot |
-//! | `filter.snapshot`, `filter-N.delta` | For clients of 0.2.0 | The last 288 deltas |
 
 use serde::{Deserialize, Serialize};
 
@@ -255,7 +254,7 @@ pub enum FilterFileKind {
     Delta,
 }
 
-/// A delta file, or the snapshot file for clients of release 0.2.0.
+/// A prefilter or a delta with the version that it leads to.
 #[derive(Clone, Debug)]
 pub struct FilterFile<'a> {
     /// What `payload` is.
@@ -267,14 +266,7 @@ pub struct FilterFile<'a> {
 }
 
 impl<'a> FilterFile<'a> {
-    /// The name under which clients of release 0.2.0 fetch the newest snapshot.
-    pub const SNAPSHOT_NAME: &'static str = "filter.snapshot";
     const HEADER: &'static str = "blindlist filter file 1\n";
-
-    /// Returns the name under which clients of release 0.2.0 fetch the delta from the version `parent_number`.
-    pub fn get_delta_name(parent_number: u64) -> String {
-        format!("filter-{parent_number}.delta")
-    }
 
     /// Returns the contents of the file.
     pub fn encode(&self) -> Vec<u8> {

@@ -1,13 +1,10 @@
 //! Writes the static prefilter files after each saved version, and a large delta also before its proposal.
 
-use std::collections::BTreeSet;
 use std::io;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use blindlist_protocol::{
-    CertifiedManifest, FilterFile, FilterFileKind, NodeSecret, ShortVersionId, Trust, VersionId, encode,
-};
+use blindlist_protocol::{CertifiedManifest, NodeSecret, ShortVersionId, Trust, VersionId, encode};
 use blindlist_runtime::{Disk, Executor, Task, Time, lock};
 use blindlist_table::Prefilter;
 
@@ -15,8 +12,6 @@ use super::filter_writer::{FOREIGN_DIRECTORY_ERROR, FilterVersion, FilterWriter}
 use crate::replica::Replica;
 use crate::replica::list::{List, RECENT_VERSION_COUNT};
 
-/// The deltas kept for clients of release 0.2.0. One that is further behind fetches the snapshot.
-const LEGACY_DELTA_COUNT: usize = 288;
 const RETRY_DELAY: Duration = Duration::from_secs(2);
 /// The next version waits this long for the files of an earlier one. One delta later covers the versions without files.
 const MAX_VERSION_DELAY: Duration = Duration::from_secs(15);
@@ -79,7 +74,7 @@ impl FilterFiles {
         if let PipelineState::Copying(number, task) = &mut self.activity
             && let Some(update) = task.take_result()
         {
-            let (number, disk, writer) = (*number, Arc::clone(&self.disk), Arc::clone(&self.writer));
+            let (number, writer) = (*number, Arc::clone(&self.writer));
             self.activity = update.map_or(PipelineState::Idle(now), |(versions, filter)| {
                 let clocks = replica.peers().iter_summaries().map(|summary| summary.unix_seconds);
                 let (secret, max_unix_seconds) = (secret.clone(), clocks.max().unwrap_or(0));
@@ -94,8 +89,7 @@ impl FilterFiles {
                     if unknown_version.is_some() {
                         return Ok(unknown_version);
                     }
-                    writer.write_versions(&versions, &filter)?;
-                    write_legacy_files(&*disk, &versions, &filter).map(|()| None)
+                    writer.write_versions(&versions, &filter).map(|()| None)
                 };
                 let task = spawn_write(self.executor.as_deref(), replica, write_files);
                 (self.write_start_time, self.stall_time) = (now, now + STALL_TIMEOUT);
@@ -221,25 +215,4 @@ fn copy_update(list: &List, versions: Vec<Arc<CertifiedManifest>>) -> Option<Upd
         (version, delta)
     };
     Some((versions.into_iter().map(add_delta).collect(), list.get_base_prefilter()?.filter().clone()))
-}
-
-/// Writes the mutable names that installed clients of release 0.2.0 fetch. They have no prefilter without them.
-fn write_legacy_files(disk: &dyn Disk, versions: &[FilterVersion], filter: &Prefilter) -> io::Result<()> {
-    let save_file = |name: &str, kind, version: &CertifiedManifest, payload: &[u8]| {
-        disk.save_file(name, &[&FilterFile { kind, version: version.clone(), payload }.encode()])
-    };
-    for (version, delta) in versions {
-        let name = FilterFile::get_delta_name(version.manifest.get_unverified().parent.number);
-        delta.as_ref().map_or(Ok(()), |delta| save_file(&name, FilterFileKind::Delta, version, delta))?;
-    }
-    let Some((newest, _)) = versions.last() else { return Ok(()) };
-    save_file(FilterFile::SNAPSHOT_NAME, FilterFileKind::Snapshot, newest, &filter.encode())?;
-    let parse_number = |name: &String| {
-        let number = name.trim_matches(|character: char| !character.is_ascii_digit()).parse::<u64>();
-        number.ok().filter(|&number| *name == FilterFile::get_delta_name(number))
-    };
-    // Version numbers have gaps, so the files are counted.
-    let numbers: BTreeSet<_> = disk.list_files()?.iter().filter_map(parse_number).collect();
-    let mut old_numbers = numbers.range(..newest.manifest.get_unverified().number).rev().skip(LEGACY_DELTA_COUNT);
-    old_numbers.try_for_each(|&number| disk.remove_file(&FilterFile::get_delta_name(number)))
 }
