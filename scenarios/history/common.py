@@ -125,10 +125,6 @@ class Cluster:
             node["name"]: node for node in json.loads(self.run_cluster_command("status", "--json").stdout)["nodes"]
         }
         self.processes = {}
-        self.generation_prefix = next(
-            (bytes.fromhex(path[-16:]) for path in glob.glob(f"{self.directory}/data/agent/blindlist-generation-*")),
-            None,
-        )
 
     def run_cluster_command(self, verb, *arguments):
         return run_command(BINARY, "cluster", verb, "--dir", self.directory, *arguments)
@@ -274,16 +270,6 @@ class Cluster:
         match = re.search(r'"version":\s*(\d+)', result.stdout)
         return (int(match[1]) if result.returncode == 0 and match else None), result.stderr
 
-    def read_cuckoo_seed(self):
-        """Parses the manifest in the header of filter.snapshot: digest, number, epoch, parent, issue time, seed."""
-        header = open(f"{self.directory}/filters/filter.snapshot", "rb").read(3000)
-        offset = header.index(self.generation_prefix) + 32
-        for fixed_size in (0, 0, 32, 0):
-            while header[offset] & 128:
-                offset += 1
-            offset += 1 + fixed_size
-        return header[offset : offset + 32]
-
     def start_load(self, name, options):
         arguments = [
             BINARY,
@@ -296,7 +282,7 @@ class Cluster:
             f"{self.directory}/{name}.series",
             *options.split(),
         ]
-        if os.path.exists(f"{self.directory}/filters/filter.snapshot"):
+        if os.path.exists(f"{self.directory}/filters/filter.pointer"):
             arguments += ["--filter-source", f"{self.directory}/filters"]
         return subprocess.Popen(
             arguments,

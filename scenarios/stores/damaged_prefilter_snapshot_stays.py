@@ -13,7 +13,7 @@ def check_repair(root):
     )
     cluster.start_with_list([name for name in cluster.names if name != "agent"])
     path = wait_until(
-        lambda: [path for path in (cluster.directory / "filters").glob("*.snapshot") if path.name != "filter.snapshot"],
+        lambda: list((cluster.directory / "filters").glob("*.snapshot")),
         10,
         "no snapshot",
     )[0]

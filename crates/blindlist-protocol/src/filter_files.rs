@@ -198,8 +198,6 @@ impl FilterPointer {
     }
 
     /// Returns the name of the file with the encoded `Vec<Signed<KeyStatement>>` whose roots verify all receipts.
-    ///
-    /// The pointer cannot hold them, because installed clients reject further bytes, and mirrors serve no new extension.
     pub fn get_statements_name(&self) -> String {
         FileId::compute(&encode(&self.version)).format_name(self.version.number, "index")
     }
@@ -248,13 +246,13 @@ impl Delegated<FilterPointer> {
 /// What the payload of a [`FilterFile`] is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum FilterFileKind {
-    /// The whole prefilter of the version.
+    /// The whole prefilter of the version. Only releases before 0.3.0 write it.
     Snapshot,
     /// The difference from the prefilter of an earlier version.
     Delta,
 }
 
-/// A prefilter or a delta with the version that it leads to.
+/// A delta file.
 #[derive(Clone, Debug)]
 pub struct FilterFile<'a> {
     /// What `payload` is.

@@ -40,6 +40,8 @@ const MAX_LANE_TICKS: usize = 10_000;
 /// An input is a frame kind or another selector, and then the encoded value.
 pub fn create_message_seeds() -> Vec<Vec<u8>> {
     let version = VersionId::default();
+    let (pointer, _) = Delegated::decode_file(&RECORDING.filter_files[FilterPointer::NAME]).unwrap();
+    let delta = pointer.get_unverified().ranges.last().unwrap().delta;
     let values = [
         (OBJECT_NAME, encode(&ObjectName::SlicePatches { base: version, target: version })),
         (KeyAnnouncement::KIND, encode(&KeyAnnouncement { serials: [1001, 0, 2000], peer_tag: [1; 6] })),
@@ -49,10 +51,7 @@ pub fn create_message_seeds() -> Vec<Vec<u8>> {
         (ANCHORS, encode(&DEPLOYMENT.trust)),
         (DELEGATION, encode(&DEPLOYMENT.secrets.values().next().unwrap().delegation)),
         (DIRECTORY, encode(&DEPLOYMENT.directories[0])),
-        (
-            CERTIFIED_MANIFEST,
-            encode(&FilterFile::decode(&RECORDING.filter_files[FilterFile::SNAPSHOT_NAME]).unwrap().version),
-        ),
+        (CERTIFIED_MANIFEST, encode(&FilterFile::decode(&RECORDING.filter_files[&delta.get_name()]).unwrap().version)),
     ];
     let frames = RECORDING.scripts.values().flatten().flat_map(|script| iter_steps(script));
     let last_frames: std::collections::BTreeMap<_, _> = frames

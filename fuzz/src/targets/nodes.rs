@@ -3,8 +3,7 @@
 use std::sync::{Arc, LazyLock};
 
 use blindlist_client::{Checker, ClientNode, ClientOptions, DiskFetcher, FilterLoader};
-use blindlist_protocol::FilterFile;
-use blindlist_protocol::{Digest, NodeId, Party, Role};
+use blindlist_protocol::{Delegated, Digest, FilterFile, FilterPointer, NodeId, Party, Role};
 use blindlist_runtime::simulation::DiskImage;
 use blindlist_runtime::simulation::SimulatedDisk;
 use blindlist_runtime::{Disk, InlineExecutor, Now, SeededRandom};
@@ -165,7 +164,7 @@ pub fn run_filter_file(input: &[u8]) -> bool {
     };
     // A download that also succeeds with an empty file does not depend on that file.
     assert!(!has_altered_payload || fetch_filter(&[]).is_ok(), "an altered payload of {name} is accepted");
-    let newest = FilterFile::decode(&files[FilterFile::SNAPSHOT_NAME]).unwrap().version.manifest;
-    assert_eq!(file.get_version_number(), newest.get_unverified().number);
+    let (pointer, _) = Delegated::decode_file(&files[FilterPointer::NAME]).unwrap();
+    assert_eq!(file.get_version_number(), pointer.get_unverified().version.number);
     true
 }

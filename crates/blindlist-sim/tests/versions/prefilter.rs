@@ -22,12 +22,31 @@ fn read_filter_file(cluster: &Cluster, name: &str) -> (Manifest, Vec<u8>) {
     (file.version.verify(&cluster.trust, 0).unwrap().manifest().clone(), file.payload.to_vec())
 }
 
+/// Returns the pointer, and the deltas that lead to or from the versions `numbers`.
+fn read_pointer(cluster: &Cluster, numbers: &[u64]) -> (FilterPointer, Vec<DeltaEntry>) {
+    let (signed, _) = Delegated::decode_file(&cluster.filter_disk.read_file(FilterPointer::NAME).unwrap()).unwrap();
+    let pointer = signed.verify_pointer(&cluster.trust, 0).unwrap().clone();
+    let deltas =
+        pointer.list_deltas(numbers, |name, _| decode(&cluster.filter_disk.read_file(&name).unwrap())).unwrap();
+    (pointer, deltas)
+}
+
+/// Returns the prefilter that the newest snapshot and the later deltas give.
 fn read_filter(cluster: &mut Cluster, number: u64) -> Prefilter {
     cluster.wait_until("the static files are written", |cluster| {
         cluster.get_publisher_status(PUBLISHER).unwrap().filter_file_version == Some(number)
     });
-    let (manifest, payload) = read_filter_file(cluster, FilterFile::SNAPSHOT_NAME);
-    let filter = Prefilter::decode(&payload).unwrap();
+    let snapshot = *read_pointer(cluster, &[]).0.snapshots.last().unwrap();
+    let read_file = |name: String| cluster.filter_disk.read_file(&name).unwrap();
+    let mut filter = Prefilter::decode(&read_file(snapshot.get_name())).unwrap();
+    let chunks: SnapshotChunks = decode(&read_file(snapshot.get_chunks_name())).unwrap();
+    let mut manifest = chunks.version.verify(&cluster.trust, 0).unwrap().manifest().clone();
+    let (pointer, deltas) = read_pointer(cluster, &[snapshot.version.number]);
+    for entry in DeltaEntry::find_route(&deltas, snapshot.version, pointer.version.number).unwrap() {
+        let payload;
+        (manifest, payload) = read_filter_file(cluster, &entry.get_name());
+        filter.apply_delta(&PrefilterDelta::decode(&payload).unwrap(), &manifest.filter.unwrap().filter.0).unwrap();
+    }
     assert_eq!((manifest.number, manifest.filter.unwrap().filter.0), (number, filter.digest()));
     filter
 }
@@ -49,7 +68,9 @@ fn clients_can_walk_the_deltas_from_files_and_from_stores() {
     let newest = cluster.publish_versions(1);
     let expected = read_filter(&mut cluster, newest);
     for number in 2..=newest {
-        let (manifest, payload) = read_filter_file(&cluster, &FilterFile::get_delta_name(number - 1));
+        let deltas = read_pointer(&cluster, &[number - 1, number]).1;
+        let entry = deltas.iter().find(|entry| (entry.parent.number, entry.version.number) == (number - 1, number));
+        let (manifest, payload) = read_filter_file(&cluster, &entry.unwrap().get_name());
         let digests = manifest.filter.unwrap();
         assert_eq!((digests.delta, digests.delta_size), (Digest::compute(&payload), payload.len() as u64));
         assert_eq!(cluster.download_object(frontend, 0, ObjectName::FilterDelta(number)), payload);

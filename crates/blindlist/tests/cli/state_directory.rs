@@ -9,7 +9,7 @@ use std::sync::mpsc;
 use blindlist_api::ProcessName;
 use blindlist_client::{CallerId, CheckResult, Client, ClientConfig, ClientOptions, Refusal, read_clock};
 use blindlist_deploy::config::read_toml;
-use blindlist_protocol::{FilterFile, SNAPSHOT_CHUNK_COUNT};
+use blindlist_protocol::{Delegated, FilterPointer, SNAPSHOT_CHUNK_COUNT};
 
 use crate::harness::{Fixture, wait_until};
 
@@ -184,7 +184,8 @@ fn restart_without_a_network_suspects_listed_urls_and_proves_nothing() {
 fn interrupted_snapshot_download_resumes_after_a_restart() {
     let fixture = Fixture::start_cluster(CLUSTER_OPTIONS);
     let directory = fixture.open_cluster().get_filter_directory();
-    let size = FilterFile::decode(&fs::read(directory.join(FilterFile::SNAPSHOT_NAME)).unwrap()).unwrap().payload.len();
+    let (pointer, _) = Delegated::decode_file(&fs::read(directory.join(FilterPointer::NAME)).unwrap()).unwrap();
+    let size = pointer.get_unverified().snapshots.last().unwrap().file.size as usize;
     let chunk_size = size.div_ceil(SNAPSHOT_CHUNK_COUNT as usize);
     let expected_offset = size * 2 / 5 / chunk_size * chunk_size;
     let (listener, (sender, offsets)) = (TcpListener::bind("127.0.0.1:0").unwrap(), mpsc::channel());
