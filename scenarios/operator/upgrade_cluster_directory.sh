@@ -5,12 +5,10 @@
 # release: a0def54
 # release: 302496a
 # release: da2446a
-# variant: 384b76a fleet
 # variant: a0def54 fleet
 # variant: 302496a fleet
 # variant: 302496a reference
 # variant: da2446a fleet
-# variant: da2446a small
 source "$(dirname "$0")/common.sh"
 use_earlier_release "$1"
 case $2 in

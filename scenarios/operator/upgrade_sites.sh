@@ -71,6 +71,8 @@ old_serials=$(get_node_report a-store-0 | jq -c '.details.key_statement_serials 
 old_release=$(blindlist --version)
 
 page=new-manual.md
+# The functions of this release's manual, for the same site.
+eval "$(print_block "Set up the shell" | grep -v '^generation=')"
 install_package() {
     select_release "$BLINDLIST_BIN"
     is_first_release && return

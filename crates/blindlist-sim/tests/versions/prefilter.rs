@@ -148,7 +148,7 @@ fn popular_sites_reach_the_stores_and_survive_wipes() {
 }
 
 #[test]
-fn old_delta_files_are_removed() {
+fn directory_gets_only_immutable_files_and_the_pointer_and_stores_take_periodic_snapshots() {
     let mut spec = create_spec();
     (spec.generation.prefilter_bits, spec.generation.publish_interval_ms) = (Some(40), 1);
     (spec.replication_interval_ms, spec.replication_lane_bytes, spec.settings.control_interval_ms) = (10, 1000, 5000);
@@ -160,7 +160,7 @@ fn old_delta_files_are_removed() {
     }
     let mut names = cluster.filter_disk.list_files().unwrap();
     names.retain(|name| FileId::parse_name(name).is_none() && name != FilterPointer::NAME);
-    assert!((288..=292).contains(&names.len()) && names.contains(&"notes-1.txt".to_owned()), "{}", names.len());
+    assert_eq!(names, ["notes-1.txt"]);
     // Every store also takes a snapshot at version 512, however small the deltas are.
     for host in STORES {
         assert!(cluster.list_file_names(host, ".snapshot").iter().any(|name| name.starts_with("0000000512")));
