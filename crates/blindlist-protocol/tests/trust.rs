@@ -222,18 +222,20 @@ fn history_certificate_needs_all_three_roots_and_a_serial_above_every_earlier_nu
 }
 
 #[test]
-#[should_panic(expected = "revoked keys have forged a saved version")]
-fn known_issue_411_history_rejects_a_version_that_was_signed_after_the_revocation_of_all_its_keys() {
+fn certificate_of_revoked_keys_is_forgeable_unless_the_operator_names_its_version() {
     let (deployment, trust) = generate_deployment(1);
-    for party in Party::ALL {
+    let [named, forged] = [6, 7].map(|number| certify_manifest(&deployment, create_manifest(&trust, number)));
+    let list_verdicts =
+        |certified: &CertifiedManifest| Operator::BOTH.map(|operator| certified.is_forgeable_without(operator, &trust));
+    for (party, expected) in [(Party::A, [true, false]), (Party::B, [true, false]), (Party::Publisher, [true, true])] {
         let mut statement = KeyStatement::new(party, *deployment.trust.roots.get_key(party));
-        for secret in deployment.secrets.values().filter(|secret| secret.get_node().party == party) {
-            statement.revoke_key(&secret.delegation.get_unverified().verifying_key);
+        deployment.secrets.keys().filter(|node| node.party == party).for_each(|&node| statement.revoke_node(node));
+        if party != Party::B {
+            statement.name_saved_version(named.manifest.get_unverified().compute_id());
         }
         trust.add_key_statement(&Signed::sign(statement, &deployment.root_secrets[party as usize])).unwrap();
+        assert_eq!([list_verdicts(&forged), list_verdicts(&named)], [expected, [false, expected[1]]], "{party}");
     }
-    let forged = certify_manifest(&deployment, create_manifest(&trust, 7));
-    assert!(forged.verify(&trust.to_historical(), 0).is_err(), "revoked keys have forged a saved version");
 }
 
 #[test]

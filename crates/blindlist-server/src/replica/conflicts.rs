@@ -4,7 +4,7 @@
 //! shows which side should continue, so no node gives way: publication stops until a restore is declared.
 
 use blindlist_protocol::messages::replication::ReplicaReport;
-use blindlist_protocol::{CertifiedManifest, NodeId, Operator, STORE_QUORUM};
+use blindlist_protocol::{CertifiedManifest, NodeId};
 use blindlist_runtime::Now;
 use serde::{Deserialize, Serialize};
 
@@ -43,6 +43,7 @@ impl Replica {
     pub(super) fn update_conflicts(&mut self, now: Now) {
         for peer_index in 0..self.peers.get_count() {
             let certificates = self.peers.replace_pending_certificates(peer_index, Vec::new());
+            let certificates = self.filter_forgeries(peer_index, certificates);
             match self.classify_certificates(&certificates, now) {
                 ChainVerdict::Accepted => {
                     certificates.into_iter().for_each(|certified| self.archive.history.insert_certificate(certified))
@@ -66,26 +67,6 @@ impl Replica {
         }
     }
 
-    /// Returns whether the publisher's and an operator's keys in `certified` are revoked, and no store of that operator
-    /// has reached its version, although a quorum of them may have kept its data.
-    ///
-    /// A member of that quorum has staged a genuine version, and saves it first.
-    fn may_be_forged(&self, certified: &CertifiedManifest) -> bool {
-        let version = certified.manifest.get_unverified().compute_id();
-        let is_unconfirmed = |operator: Operator| {
-            let mut states = self.peers.list_store_states(operator);
-            if self.config.node.party == operator.into() {
-                states.push((self.pipeline.saved, self.is_disk_complete));
-            }
-            certified.certificate[operator.index()].iter().all(|receipt| self.trust().is_revoked(receipt.delegation()))
-                && states.iter().all(|&(saved, _)| saved < version.number)
-                && states.iter().filter(|&&(saved, is_intact)| saved == 0 || !is_intact).count() < STORE_QUORUM
-        };
-        self.trust().is_revoked(certified.manifest.delegation())
-            && self.get_staged_id() != Some(version)
-            && Operator::BOTH.into_iter().any(is_unconfirmed)
-    }
-
     fn classify_certificates(&self, certificates: &[CertifiedManifest], now: Now) -> ChainVerdict {
         let history = self.history();
         let mut manifests = certificates.iter().map(|certified| certified.manifest.get_unverified());
@@ -98,9 +79,6 @@ impl Replica {
         let last_id = last.compute_id();
         if history.iter_ancestors(self.pipeline.saved).any(|entry| entry.manifest().parent == last_id) {
             return ChainVerdict::Accepted;
-        }
-        if certificates.last().is_some_and(|certified| self.may_be_forged(certified)) {
-            return ChainVerdict::Ignored;
         }
         if manifests.any(|manifest| history.excludes_manifest(manifest)) {
             return ChainVerdict::Conflicting;

@@ -110,8 +110,7 @@ impl Downloads {
         };
         let is_obsolete = |slot: &Option<Transfer>| slot.as_ref().is_some_and(|slot| planner.is_obsolete(slot.name));
         for (peer_index, slot) in self.certificates.iter_mut().enumerate() {
-            if let Some(&(_, number)) = planner.disputed.iter().find(|(index, _)| *index == peer_index) {
-                let name = HistoryObject::Certificates { first: number, last: number };
+            if let Some(&(_, name)) = planner.required_certificates.iter().find(|(index, _)| *index == peer_index) {
                 update_slot(slot, slot.as_ref().is_some_and(|transfer| transfer.name != name), Some(name));
                 slot.iter_mut().for_each(|transfer| transfer.sources = 1 << peer_index);
                 continue;

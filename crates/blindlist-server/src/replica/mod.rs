@@ -7,6 +7,7 @@ mod downloads;
 pub(crate) mod epoch;
 mod export;
 pub(crate) mod files;
+mod forgery;
 pub(crate) mod history;
 pub(crate) mod jobs;
 pub(crate) mod list;
@@ -32,7 +33,7 @@ use std::time::Duration;
 
 use blindlist_protocol::messages::Message;
 use blindlist_protocol::messages::replication::{
-    Ballot, CreationAges, HistoryObject, Recovery, Rejection, ReplicaReport, ReplicaSummary,
+    Ballot, CreationAges, HistoryObject, Rejection, ReplicaReport, ReplicaSummary,
 };
 use blindlist_protocol::{
     CertifiedManifest, ConfigError, Delegated, HistoryScope, LayoutLimits, Manifest, NodeConfig, NodeId, NodeSecret,
@@ -95,8 +96,7 @@ pub(crate) struct Replica {
     loaded_version: Option<u64>,
     /// Whether the data directory had a seed file at the start.
     has_seed_file: bool,
-    /// Whether the last report has called the disk complete.
-    is_disk_complete: bool,
+    forgery_filter: forgery::ForgeryFilter,
     /// A conflict that the node has found outside the replication links.
     pub local_conflict: Option<HistoryConflict>,
     conflict: Option<HistoryConflict>,
@@ -127,7 +127,7 @@ impl Replica {
             reported_staged: None,
             loaded_version: None,
             has_seed_file: false,
-            is_disk_complete: false,
+            forgery_filter: Default::default(),
             local_conflict: None,
             conflict: None,
             wake_time: now.time,
@@ -178,7 +178,7 @@ impl Replica {
         self.jobs.drop_value(previous);
         self.peers.set_scope(scope);
         (self.loaded_version, self.reported_staged, self.local_conflict, self.conflict) = Default::default();
-        (self.keys.may_write, self.is_disk_complete) = (false, false);
+        (self.keys.may_write, self.forgery_filter) = Default::default();
         true
     }
 
@@ -385,7 +385,6 @@ impl Replica {
             (report.sequence, report.incarnations) = (sequence, self.peers.get_incarnations());
             report.history_id = self.scope().id();
             report.saved_key = self.history().get_id(report.saved).unwrap_or_default().get_key();
-            self.is_disk_complete = report.recovery != Recovery::Incomplete;
             report.snapshots = self.archive.coverage.get_snapshot_range();
             self.reported_staged = report.staged.as_ref().and_then(|ballot| ballot.get_unverified().version);
         }
@@ -478,7 +477,7 @@ impl Replica {
             next,
             needs_backfill: self.needs_backfill(),
             sources: self.peers.iter_responsive(now).collect(),
-            disputed: self.peers.list_unproven_conflicts(now),
+            required_certificates: self.list_required_certificates(now),
         };
         let is_ready = [self.pipeline.is_idle(), self.archive.can_store_files()];
         self.downloads.update_plan(&self.jobs, &planner, now.time, is_ready);

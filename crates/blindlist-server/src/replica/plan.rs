@@ -25,8 +25,8 @@ pub(crate) struct DownloadPlanner<'a> {
     /// Whether the node lacks versions that are still within their retention.
     pub needs_backfill: bool,
     pub sources: Vec<Source<'a>>,
-    /// The index and the saved number of each peer whose report contradicts `history`. Only a certificate proves that.
-    pub disputed: Vec<(usize, u64)>,
+    /// By peer index, the certificates that would prove a conflict with `history`, or that a version is not forged.
+    pub required_certificates: Vec<(usize, HistoryObject)>,
 }
 
 fn get_first_snapshot(report: &ReplicaReport) -> u64 {

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use blindlist_protocol::messages::replication::{Recovery, ReplicaReport, ReplicaSummary};
+use blindlist_protocol::messages::replication::{ReplicaReport, ReplicaSummary};
 use blindlist_protocol::{CertifiedManifest, HistoryScope, Operator, Role, STORE_QUORUM};
 use blindlist_runtime::Now;
 
@@ -99,10 +99,10 @@ impl Peers {
         })
     }
 
-    /// Returns the saved number that each other store of `operator` has reported, and whether it has lost no data.
-    pub fn list_store_states(&self, operator: Operator) -> Vec<(u64, bool)> {
+    /// Returns the highest saved number that another store of `operator` has reported, or 0.
+    pub fn get_highest_saved_number(&self, operator: Operator) -> u64 {
         let reports = self.iter_reports().filter(|(_, node, _)| node.party == operator.into());
-        reports.map(|(_, _, report)| (report.saved, report.recovery != Recovery::Incomplete)).collect()
+        reports.map(|(_, _, report)| report.saved).max().unwrap_or(0)
     }
 
     /// Returns whether a quorum of each operator vouches that its history has not reached `number`.
