@@ -8,7 +8,7 @@ use std::os::unix::net::UnixStream;
 use std::path::Path;
 use std::time::Duration;
 
-use blindlist_sources::{EntryCounts, FeedsReport, FileEnding, Omissions, RollbackReport};
+use blindlist_sources::{AuditNote, EntryCounts, FeedsReport, FileEnding, Omissions, RollbackReport};
 pub use blindlist_sources::{PublishReport, SizeOverrides};
 use blindlist_table::{Change, Record, RecordKind};
 use serde::de::DeserializeOwned;
@@ -73,6 +73,9 @@ pub struct RequestHeader {
     pub expressions: bool,
     /// Leaves out additions that cover the whole of a popular site.
     pub hold_popular_sites: bool,
+    /// The seconds after which the changes of an update end.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub lifetime_seconds: Option<u64>,
     /// What the guard is told. Without it the guard judges by the size alone.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub guard: Option<GuardInput>,
@@ -99,7 +102,7 @@ pub struct GuardInput {
 #[allow(missing_docs, reason = "the fields are the arguments of `blindlist allow` and `blindlist feeds`")]
 pub enum Command {
     /// Unlists URLs and adds them to the allowlist. Completes with an [`AllowResult`].
-    Allow { urls: Vec<String>, dry_run: bool },
+    Allow { urls: Vec<String>, dry_run: bool, lifetime_seconds: Option<u64> },
     /// Lets the feeds list URLs again.
     Disallow { urls: Vec<String>, dry_run: bool },
     /// Accepts the present file of a feed, or its absence.
@@ -125,12 +128,25 @@ pub enum Command {
     FindSources { urls: Vec<String> },
     /// Completes with a [`SearchResult`](blindlist_sources::SearchResult).
     Search { host: String },
+    /// Completes with each [`AuditEvent`](blindlist_sources::AuditEvent), oldest first.
+    GetAuditTrail,
+}
+
+/// The first line of a request.
+#[derive(Serialize)]
+struct FirstLine<'a, T> {
+    #[serde(flatten)]
+    request: &'a T,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    audit: Option<&'a AuditNote>,
 }
 
 /// The parts of a publication, in the order in which they are sent.
 pub struct Publication<'a> {
     /// The first line.
     pub header: &'a RequestHeader,
+    /// The field `audit` of that line.
+    pub audit_note: Option<&'a AuditNote>,
     /// As many as its `change_count`.
     pub changes: &'a [Change],
     /// One for each change if its `expressions` is set, and otherwise none.
@@ -234,7 +250,7 @@ pub fn publish_changes(
     });
     let header =
         RequestHeader { replace, dry_run, change_count, hold_popular_sites, guard, ..RequestHeader::default() };
-    let publication = Publication { header: &header, changes, expressions: &[], state: &[] };
+    let publication = Publication { header: &header, audit_note: None, changes, expressions: &[], state: &[] };
     let PublicationResult { report, omissions } = send_publication(socket_path, &publication, timeout)?;
     let allowlisted = omissions.allowlisted.first().map(|expression| format!("{expression} is on the allowlist"));
     let cause = omissions.held.first().map(ToString::to_string).or(allowlisted);
@@ -257,6 +273,18 @@ pub fn send_command<T: DeserializeOwned>(
     timeout: Duration,
 ) -> Result<T, ApiError> {
     send_request(socket_path, timeout, |writer| write_message(writer, command))
+}
+
+/// Like [`send_command`], and adds `note` to the audit trail.
+pub fn send_audited_command<T: DeserializeOwned>(
+    socket_path: &Path,
+    command: &Command,
+    note: &AuditNote,
+    timeout: Duration,
+) -> Result<T, ApiError> {
+    send_request(socket_path, timeout, |writer| {
+        write_message(writer, &FirstLine { request: command, audit: Some(note) })
+    })
 }
 
 fn send_request<T: DeserializeOwned>(
@@ -293,13 +321,18 @@ fn send_request<T: DeserializeOwned>(
     }
 }
 
-/// Reads a request with at most `max_change_count` changes.
-pub fn read_request(reader: &mut impl BufRead, max_change_count: u64) -> io::Result<Request> {
-    let first_line: serde_json::Value = read_message(reader)?.ok_or(io::ErrorKind::UnexpectedEof)?;
+/// Reads a request with at most `max_change_count` changes, and its note for the audit trail.
+pub fn read_request(reader: &mut impl BufRead, max_change_count: u64) -> io::Result<(Request, Option<AuditNote>)> {
+    let mut first_line: serde_json::Value = read_message(reader)?.ok_or(io::ErrorKind::UnexpectedEof)?;
+    let note =
+        first_line.as_object_mut().and_then(|fields| fields.remove("audit")).map(serde_json::from_value).transpose()?;
     if first_line.get("command").is_some() {
-        return Ok(Request::Command(serde_json::from_value(first_line)?));
+        return Ok((Request::Command(serde_json::from_value(first_line)?), note));
     }
     let header: RequestHeader = serde_json::from_value(first_line)?;
+    if header.replace && header.lifetime_seconds.is_some() {
+        return Err(io::Error::other("lifetime_seconds applies only to an update"));
+    }
     if header.change_count > max_change_count {
         let message =
             format!("change_count is {}; the limit from max_records is {max_change_count}", header.change_count);
@@ -313,7 +346,7 @@ pub fn read_request(reader: &mut impl BufRead, max_change_count: u64) -> io::Res
         }
     }
     let state = header.state_size.map(|size| read_section(reader, size)).transpose()?;
-    Ok(Request::Publish(header, changes, expressions, state))
+    Ok((Request::Publish(header, changes, expressions, state), note))
 }
 
 fn read_section(reader: &mut impl Read, size: u64) -> io::Result<Vec<u8>> {
@@ -335,7 +368,7 @@ fn read_expression(reader: &mut impl Read) -> io::Result<Box<str>> {
 }
 
 fn write_publication(writer: &mut impl Write, publication: &Publication<'_>) -> io::Result<()> {
-    write_message(writer, publication.header)?;
+    write_message(writer, &FirstLine { request: publication.header, audit: publication.audit_note })?;
     for (index, change) in publication.changes.iter().enumerate() {
         write_change(writer, change)?;
         if let Some(expression) = publication.expressions.get(index) {
@@ -390,10 +423,17 @@ mod tests {
             let mut bytes = Vec::new();
             write_publication(
                 &mut bytes,
-                &Publication { header: &header, changes: &changes, expressions: &expressions, state: &[] },
+                &Publication {
+                    header: &header,
+                    audit_note: None,
+                    changes: &changes,
+                    expressions: &expressions,
+                    state: &[],
+                },
             )
             .unwrap();
-            let Ok(Request::Publish(_, actual_changes, actual_expressions, None)) = read_request(&mut &bytes[..], 2)
+            let Ok((Request::Publish(_, actual_changes, actual_expressions, None), None)) =
+                read_request(&mut &bytes[..], 2)
             else {
                 panic!("expected a publication");
             };

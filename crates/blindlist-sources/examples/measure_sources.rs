@@ -56,7 +56,7 @@ fn main() -> Result<(), Box<dyn Error>> {
         measure("allow", &|sources| {
             let urls = [format!("large-{}.example", entry_count - 1 - offset)];
             sources.find_narrower_entries(&urls)?;
-            Ok(sources.allow_urls(&urls)?.0)
+            Ok(sources.allow_urls(&urls, None)?.0)
         })?;
         measure("search", &|sources| sources.search_host("large-5000.example").map(|_| Update::default()))?;
         measure("status", &|sources| sources.count_entries().map(|_| Update::default()))?;

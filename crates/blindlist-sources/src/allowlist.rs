@@ -54,15 +54,23 @@ impl Sources<'_> {
         self.catalog.held.values().cloned().collect()
     }
 
-    /// Adds URLs to the allowlist. Fails if an entry that no exception cancels would still list one of them. Also
+    /// Adds URLs to the allowlist, for `lifetime_seconds` or for good.
+    ///
+    /// Fails if an entry that no exception cancels would still list one of them. Also
     /// returns the expressions that are not listed anyway.
-    pub fn allow_urls(&self, arguments: &[String]) -> Result<(Update, Vec<String>), SourceError> {
+    pub fn allow_urls(
+        &self,
+        arguments: &[String],
+        lifetime_seconds: Option<u64>,
+    ) -> Result<(Update, Vec<String>), SourceError> {
         let locations = arguments.iter().map(|url| parse_entry(url)).collect::<Result<Vec<_>, _>>()?;
         let urls: Vec<_> = locations.iter().flat_map(Location::list_urls).collect();
         let mut catalog = self.catalog.clone();
         let mut hashes: Vec<_> = urls.iter().map(|url| hash_expression(url.as_entry_expression())).collect();
         catalog.allowlist.extend(hashes.iter().copied().zip(urls.iter().map(|url| url.get_entry_expression())));
         for (url, hash) in urls.iter().zip(&hashes) {
+            catalog.expiry.allowlist.remove(hash);
+            catalog.expiry.allowlist.extend(self.compute_expiry_time(lifetime_seconds).map(|time| (*hash, time)));
             let canonical = list_expressions(url.as_entry_expression());
             for expression in url.get_expressions().into_iter().filter(|expression| !canonical.contains(expression)) {
                 catalog.requested_expressions.entry(*hash).or_default().insert(expression);
@@ -129,6 +137,7 @@ impl Sources<'_> {
                 has_removable_delete |= statements.has_delete() && !statements.is_delete_retained;
                 keeps_delete.insert(hash, is_allowlisted || statements.is_delete_retained);
                 catalog.allowlist.remove(&hash);
+                catalog.expiry.allowlist.remove(&hash);
                 catalog.requested_expressions.remove(&hash);
             }
             if !is_allowlisted && !has_removable_delete {

@@ -18,7 +18,10 @@ use crate::{Hash, SourceError};
 const FORMAT_VERSION: u8 = 3;
 pub(crate) const FORMAT_FLAG: u8 = 0x80;
 
-/// The last byte of a reserved key. The other bytes are 0xff, so these keys follow those of all entries.
+/// Starts each key that is not an entry's. Those of the audit trail end in a sequence number.
+pub(crate) const RESERVED_PREFIX: [u8; 24] = [u8::MAX; 24];
+
+/// The last byte of a key of the catalog. The other bytes are 0xff, so these keys follow all others.
 #[derive(Clone, Copy)]
 pub(crate) enum ReservedKey {
     Format = 0,
@@ -32,6 +35,7 @@ pub(crate) enum ReservedKey {
     Exceptions = 13,
     ExceptionOverrides = 14,
     HasDomainList = 15,
+    Expiry = 16,
 }
 
 /// Returns the reserved key with the last byte `index`.
@@ -42,7 +46,7 @@ pub(crate) fn create_reserved_key(index: u8) -> MetadataKey {
 }
 
 pub(crate) fn is_reserved_key(key: &MetadataKey) -> bool {
-    *key >= create_reserved_key(0)
+    key.starts_with(&RESERVED_PREFIX)
 }
 
 /// Decodes the value of the reserved key `index`, and ignores trailing bytes.
@@ -160,6 +164,16 @@ pub(crate) enum SourceId {
     Feed(u32),
 }
 
+/// When manual decisions end, in Unix seconds.
+#[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct ExpiryTimes {
+    pub allowlist: BTreeMap<Hash, u64>,
+    /// Those of publications, by expression.
+    pub exceptions: BTreeMap<String, u64>,
+    /// No time in the state of an entry is earlier.
+    pub next_entry_time: Option<u64>,
+}
+
 /// Each field is one metadata value, so a change to a feed does not replicate the allowlist again.
 #[derive(Clone, Default)]
 pub(crate) struct Catalog {
@@ -181,6 +195,7 @@ pub(crate) struct Catalog {
     pub exceptions: BTreeMap<SourceId, BTreeSet<String>>,
     /// Whether a rollback has restored or removed the exception of each expression, against its sources.
     pub exception_overrides: BTreeMap<String, bool>,
+    pub expiry: ExpiryTimes,
 }
 
 impl Catalog {
@@ -204,6 +219,7 @@ impl Catalog {
             // Format 2 has an optional list, whose first byte is the same.
             has_replacement: ReservedKey::HasReplacement.read_value(metadata)?,
             has_domain_list: ReservedKey::HasDomainList.read_value(metadata)?,
+            expiry: ReservedKey::Expiry.read_value(metadata)?,
             exceptions: ReservedKey::Exceptions.read_value(metadata)?,
             exception_overrides: ReservedKey::ExceptionOverrides.read_value(metadata)?,
         })
@@ -218,6 +234,7 @@ impl Catalog {
             ReservedKey::RequestedExpressions.encode_value(&self.requested_expressions),
             ReservedKey::HasReplacement.encode_value(&self.has_replacement),
             ReservedKey::HasDomainList.encode_value(&self.has_domain_list),
+            ReservedKey::Expiry.encode_value(&self.expiry),
             ReservedKey::Feeds.encode_value(&self.feeds),
             ReservedKey::RemovedFeeds.encode_value(&self.removed_feeds),
             ReservedKey::Settings.encode_value(&self.settings),

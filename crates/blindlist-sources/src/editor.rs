@@ -8,7 +8,7 @@ use blindlist_runtime::lock;
 use blindlist_table::{Applied, ChangeCounts, Metadata, Table};
 use serde::{Deserialize, Serialize};
 
-use crate::{PopularHosts, SourceError, Sources, Update};
+use crate::{AuditNote, PopularHosts, SourceError, Sources, Update};
 
 /// Why a request has no result.
 #[derive(Clone, Debug, thiserror::Error)]
@@ -83,11 +83,13 @@ pub struct EditContext {
     pub dry_run: bool,
     /// An edit has no effect if this returns `false` when its version starts.
     pub is_current: Arc<dyn Fn() -> bool + Send + Sync>,
+    /// Is saved with the edit.
+    pub audit_note: Option<AuditNote>,
 }
 
 impl Default for EditContext {
     fn default() -> Self {
-        Self { dry_run: false, is_current: Arc::new(|| true) }
+        Self { dry_run: false, is_current: Arc::new(|| true), audit_note: None }
     }
 }
 
@@ -158,14 +160,18 @@ impl ListEditor {
     /// Saves the update that `operation` returns, and passes its other result on.
     pub fn edit_list<T: Send + 'static>(
         &self,
-        EditContext { dry_run, is_current }: EditContext,
+        EditContext { dry_run, is_current, audit_note }: EditContext,
         operation: impl FnOnce(&Sources<'_>) -> Result<(Update, T), SourceError> + Send + 'static,
     ) -> Result<(PublishReport, T), Failure> {
         let apply_operation = move |sources: &mut Sources<'_>| {
             if !is_current() {
                 return Err(Failure::Unavailable("the request was withdrawn".into()));
             }
-            let (counts, value) = sources.apply_operation(operation)?;
+            let (counts, value) = sources.apply_operation(|sources| {
+                let (mut update, value) = operation(sources)?;
+                audit_note.map_or(Ok(()), |note| sources.append_audit_event(&mut update, note))?;
+                Ok((update, value))
+            })?;
             Ok((counts, sources.record_count, value))
         };
         let ((result_sender, result), (version_sender, version)) = (mpsc::channel(), mpsc::channel());

@@ -24,6 +24,8 @@ const HEADER_FLAG: u8 = 0x80;
 const EXPRESSION_FLAG: u8 = 1;
 const LISTED_FLAG: u8 = 2;
 const TEMPORARY_FLAG: u8 = 4;
+/// An expiry time follows the expression.
+const EXPIRY_FLAG: u8 = 8;
 
 /// One feed's record for an entry.
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -100,6 +102,9 @@ pub(crate) struct Statements {
     /// It is a separate part of the [`Entry`], so that the encoding of the other fields stays the same.
     #[serde(skip)]
     pub is_delete_retained: bool,
+    /// When `base` ends, in Unix seconds. It is stored in the [`Header`].
+    #[serde(skip)]
+    pub expiry_time: Option<u64>,
 }
 
 impl Statements {
@@ -144,13 +149,15 @@ impl Statements {
     }
 }
 
-/// The start of an entry's metadata value. It exists only if the entry's expression is known.
+/// The start of an entry's metadata value. It exists only if the entry has an expression or an expiry time.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Header<'a> {
     /// Empty if the entry came as a bare hash.
     pub expression: &'a str,
     /// In Unix seconds. `None` if the entry has not been listed, or already was when it got its expression.
     pub first_listed: Option<u64>,
+    /// The stored value of [`Statements::expiry_time`].
+    pub expiry_time: Option<u64>,
     /// As of the stored value. They spare a scan the table and the other parts.
     flags: u8,
 }
@@ -165,8 +172,9 @@ impl<'a> Header<'a> {
         Ok(match *value {
             [HEADER_FLAG, 0, ..] => (Self::default(), postcard::take_from_bytes::<Vec<[u8; 5]>>(&value[2..])?.1),
             [flags, 0, ..] if flags & HEADER_FLAG != 0 => {
-                let ((first_listed, expression), other_parts) = postcard::take_from_bytes(&value[2..])?;
-                (Self { expression, first_listed, flags }, other_parts)
+                let ((first_listed, expression), mut other_parts) = postcard::take_from_bytes(&value[2..])?;
+                let expiry_time = if flags & EXPIRY_FLAG != 0 { take_part(&mut other_parts)? } else { None };
+                (Self { expression, first_listed, expiry_time, flags }, other_parts)
             }
             _ => (Self::default(), value),
         })
@@ -174,7 +182,7 @@ impl<'a> Header<'a> {
 
     /// Returns whether the table lists the entry and its expression is known.
     pub fn is_searchable(&self) -> bool {
-        self.flags & LISTED_FLAG != 0
+        self.flags & LISTED_FLAG != 0 && !self.expression.is_empty()
     }
 
     /// Returns `false` only if the entry has no [`Override::Temporary`].
@@ -224,21 +232,26 @@ impl<'a> Entry<'a> {
         let mut statements = take_part(&mut value)?
             .unwrap_or_else(|| Statements::infer(kind, listings.is_empty().then_some(default_origin), record.as_ref()));
         statements.is_delete_retained = take_part(&mut value)?.unwrap_or_default();
+        statements.expiry_time = header.expiry_time;
         Ok(Self { header, listings, statements })
     }
 
     /// Returns the value for a table in which the entry has `record`.
-    pub fn encode(self, default_origin: Origin, record: Option<&Record>) -> Vec<u8> {
+    pub fn encode(mut self, default_origin: Origin, record: Option<&Record>) -> Vec<u8> {
         let Header { expression, first_listed, .. } = self.header;
+        let is_update = self.statements.base.as_ref().is_some_and(|base| base.origin == Origin::Update);
+        let expiry_time = self.statements.expiry_time.take().filter(|_| is_update);
         let flags = HEADER_FLAG
             | EXPRESSION_FLAG
+            | if expiry_time.is_some() { EXPIRY_FLAG } else { 0 }
             | if record.is_some() { LISTED_FLAG } else { 0 }
             | if self.statements.temporary.is_some() { TEMPORARY_FLAG } else { 0 };
         let state = self.encode_state(default_origin, record);
-        if expression.is_empty() || (state.is_empty() && record.is_none()) {
+        if (expression.is_empty() && expiry_time.is_none()) || (state.is_empty() && record.is_none()) {
             return state;
         }
         let mut value = postcard::to_stdvec(&(flags, 0u8, first_listed, expression)).expect("a Vec has no size limit");
+        value.extend(expiry_time.iter().flat_map(|time| postcard::to_stdvec(time).expect("a Vec has no size limit")));
         value.extend(state);
         value
     }

@@ -131,14 +131,24 @@ impl FeedWatcher {
         }
     }
 
-    /// Publishes the changed files, and refreshes the report.
+    /// Publishes the changed files, ends the expired decisions, and refreshes the report.
     pub fn poll_directory(&self) {
         if let Err(failure) = self.publish_changed_files() {
             lock(&self.file_faults).insert(FEED_DIRECTORY_NAME.into(), format!("refused: {failure}"));
         }
+        if let Err(failure) = self.end_expired_decisions() {
+            lock(&self.file_faults).insert(FEED_DIRECTORY_NAME.into(), format!("refused: an expiry fails: {failure}"));
+        }
         if let Err(failure) = self.refresh_report() {
             tracing::warn!("cannot read the state of the feeds: {failure}");
         }
+    }
+
+    fn end_expired_decisions(&self) -> Result<(), Failure> {
+        if self.editor.query_list(|sources| Ok(sources.has_expired_decisions()))? {
+            self.editor.edit_list(EditContext::default(), |sources| Ok((sources.end_expired_decisions()?, ())))?;
+        }
+        Ok(())
     }
 
     fn take_snapshot(&self, local: &mut LocalState) -> Result<Snapshot, Failure> {

@@ -7,11 +7,13 @@
 #![forbid(unsafe_code)]
 
 mod allowlist;
+mod audit;
 mod catalog;
 mod contents;
 mod editor;
 mod entry;
 mod exceptions;
+mod expiry;
 mod feed_files;
 mod feed_guard;
 mod feed_settings;
@@ -31,6 +33,7 @@ mod state;
 use blindlist_feed::{Location, SkipReason, parse_location};
 
 pub use allowlist::list_exempt_hashes;
+pub use audit::{AuditEvent, AuditNote};
 pub use catalog::{HeldEntry, HoldCause};
 pub use contents::Contents;
 pub use editor::{EditContext, Failure, ListEditor, Planner, PublishReport, Query, VersionWriter};
@@ -103,9 +106,11 @@ pub enum SourceError {
     CoversAllowlisted { expression: String, allowed: String },
     #[error("the feed {name:?} is neither in the saved version nor in that of the rollback")]
     UnknownFeed { name: String },
+    #[error("the arguments and the reason take {size} bytes in the audit trail; the limit is {max_size}")]
+    AuditEventTooLarge { size: usize, max_size: usize },
     #[error("the change at index {index} lacks the expression of its hash")]
     ExpressionMismatch { index: usize },
-    #[error("a change has a reserved hash, which starts with 31 bytes of 0xff")]
+    #[error("a change has a reserved hash, which starts with 24 bytes of 0xff")]
     ReservedHash,
 }
 

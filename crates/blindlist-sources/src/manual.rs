@@ -37,6 +37,8 @@ pub struct ManualOptions {
     pub size_overrides: SizeOverrides,
     /// Whether the list holds only recent entries, so that its size varies.
     pub is_rolling_window: bool,
+    /// The seconds after which the records, deletes and exceptions of an update end.
+    pub lifetime_seconds: Option<u64>,
     /// The files that the changes come from.
     pub files: Vec<FileEnding>,
 }
@@ -109,6 +111,13 @@ impl Sources<'_> {
         catalog
             .exception_overrides
             .retain(|expression, _| !is_replaced(expression) && !exceptions.contains(expression));
+        let expiry_time = self.compute_expiry_time(options.lifetime_seconds).filter(|_| !is_replacement);
+        catalog.expiry.exceptions.retain(|expression, _| !is_replaced(expression) && !exceptions.contains(expression));
+        catalog
+            .expiry
+            .exceptions
+            .extend(exceptions.iter().filter_map(|expression| Some((expression.clone(), expiry_time?))));
+        catalog.schedule_expiry(expiry_time);
         if is_replacement {
             add_deletes(&mut entries, self.list_hashes());
             catalog.has_replacement = true;
@@ -122,6 +131,9 @@ impl Sources<'_> {
             }
             let value = stated.first().and_then(|stated| stated.value.clone());
             entry.statements.is_approved |= value.is_some() && !options.hold_popular_sites;
+            if value.is_some() || !is_replacement {
+                entry.statements.expiry_time = expiry_time;
+            }
             match options.mode {
                 ManualMode::Update => entry.apply_update(value, has_feeds),
                 ManualMode::Replace => entry.apply_replacement(value, self.is_listed(hash)),

@@ -53,6 +53,8 @@ pub struct EntrySources {
     pub exception_sources: Vec<String>,
     /// When it was first listed, as in RFC 3339.
     pub first_listed: Option<String>,
+    /// When the first of its manual decisions ends.
+    pub expires: Option<String>,
 }
 
 /// The sources of the entries that match one URL.
@@ -217,6 +219,9 @@ impl Sources<'_> {
                 || statements.base.is_some()
             {
                 let held = self.catalog.held.get(&hash).map(|held| held.cause.clone());
+                let expiry = &self.catalog.expiry;
+                let expiry_times = expiry.allowlist.get(&hash).into_iter().chain(expiry.exceptions.get(&expression));
+                let expiry_time = expiry_times.copied().chain(header.expiry_time).min();
                 entries.push(EntrySources {
                     expression,
                     is_listed,
@@ -227,6 +232,7 @@ impl Sources<'_> {
                     held,
                     is_exception,
                     exception_sources,
+                    expires: expiry_time.map(format_time),
                     first_listed: header.first_listed.map(format_time),
                 });
             }

@@ -220,6 +220,8 @@ impl Sources<'_> {
         let target_catalog = target.state.as_ref().map(|(_, catalog)| catalog);
         if let Some(target_catalog) = target_catalog {
             catalog.has_replacement = target_catalog.has_replacement;
+            catalog.expiry.exceptions.clone_from(&target_catalog.expiry.exceptions);
+            catalog.schedule_expiry(target_catalog.expiry.next_entry_time);
             let published = target_catalog.exceptions.get(&SourceId::Publication).cloned().unwrap_or_default();
             catalog.edit_exceptions(SourceId::Publication, |exceptions| *exceptions = published);
         }

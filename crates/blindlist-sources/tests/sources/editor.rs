@@ -17,7 +17,7 @@ fn queued_edits_share_one_version_and_fail_alone() {
         let publisher = Publisher::with_capacity(10);
         let publish_hosts = |indices, is_current, started: mpsc::Sender<()>| {
             let changes = import_text(format_hosts("a", indices).as_bytes(), ImportMode::Update).unwrap().into();
-            let context = EditContext { dry_run: false, is_current: Arc::new(move || is_current) };
+            let context = EditContext { is_current: Arc::new(move || is_current), ..EditContext::default() };
             drop(started);
             publisher
                 .editor

@@ -95,6 +95,7 @@ pub fn create_options(mode: ManualMode) -> ManualOptions {
         has_feed_directory: true,
         size_overrides: Default::default(),
         is_rolling_window: false,
+        lifetime_seconds: None,
         files: Vec::new(),
     }
 }
@@ -193,7 +194,7 @@ impl Publisher {
 
     pub fn disallow_url(&self, url: &str) -> Result<PublishReport, Failure> {
         let urls = [url.to_owned()];
-        self.edit_list(move |sources| sources.disallow_urls(&urls))
+        self.edit_list(move |sources| sources.disallow_urls(&urls, None))
     }
 
     /// Returns the entries that `allow` names for `urls`, and the count of those that it cannot search.

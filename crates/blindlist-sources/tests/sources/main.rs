@@ -1,5 +1,6 @@
 //! Operations on a list and its metadata, without a cluster.
 
+mod decisions;
 mod editor;
 mod entry_model;
 mod exceptions;

@@ -196,7 +196,7 @@ impl Model {
                 self.feeds.remove(&feed);
             }
             Operation::Allow(url) => {
-                list.apply_operation(|sources| Ok(sources.allow_urls(std::slice::from_ref(&url))?.0)).unwrap();
+                list.apply_operation(|sources| Ok(sources.allow_urls(std::slice::from_ref(&url), None)?.0)).unwrap();
                 self.allowlist.insert(url);
             }
             Operation::Disallow(url) => {

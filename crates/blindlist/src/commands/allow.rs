@@ -1,7 +1,9 @@
 //! `allow`: the publisher's allowlist.
 
+use std::time::Duration;
+
 use anyhow::{Result, ensure};
-use blindlist_api::publisher_api::{AllowResult, Command, send_command};
+use blindlist_api::publisher_api::{AllowResult, Command, send_audited_command};
 
 use super::publisher_client::{WriteArguments, check_url_arguments};
 use super::search::describe_unsearchable_entries;
@@ -16,26 +18,31 @@ pub struct Arguments {
     #[arg(long)]
     remove: bool,
     /// Print the allowlist, one expression per line
-    #[arg(long, conflicts_with_all = ["remove", "urls", "dry_run"])]
+    #[arg(long, conflicts_with_all = ["remove", "urls", "dry_run", "reason"])]
     list: bool,
     /// Succeed although entries that came as bare hashes may be below a host or directory
     #[arg(long, conflicts_with_all = ["remove", "list"])]
     ignore_hash_entries: bool,
+    /// Remove the URLs from the allowlist after this time, such as 7d
+    #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration, conflicts_with_all = ["remove", "list"])]
+    expires_in: Option<Duration>,
     /// The URLs or hosts that must not be listed
     #[arg(value_name = "URL", required_unless_present = "list")]
     urls: Vec<String>,
 }
 
-pub fn run(Arguments { write, remove, list, ignore_hash_entries, urls }: Arguments) -> Result<()> {
+pub fn run(Arguments { write, remove, list, ignore_hash_entries, expires_in, urls }: Arguments) -> Result<()> {
     if list {
         return write.publisher.run_query::<Vec<String>>(&Command::GetAllowlist)?.iter().try_for_each(print_line);
     }
     check_url_arguments(&urls)?;
     if remove {
-        return write.run_command(|dry_run| Command::Disallow { urls, dry_run });
+        return write.run_command("allow --remove", urls.clone(), &Command::Disallow { urls, dry_run: write.dry_run });
     }
     let (client, dry_run) = (write.publisher.find_publisher()?, write.dry_run);
-    let send = || send_command::<AllowResult>(&client.socket, &Command::Allow { urls, dry_run }, client.timeout);
+    let note = write.create_note("allow", urls.clone());
+    let command = Command::Allow { urls, dry_run, lifetime_seconds: expires_in.map(|duration| duration.as_secs()) };
+    let send = || send_audited_command::<AllowResult>(&client.socket, &command, &note, client.timeout);
     let summary = client.write_version(dry_run, send, |result| result.report)?;
     for expression in &summary.result.not_listed {
         print_progress(format_args!(

@@ -4,7 +4,7 @@ use std::process::ExitCode;
 
 use anyhow::Result;
 use blindlist_api::publisher_api::{self, SourcesStatus};
-use blindlist_sources::{EntryCounts, EntrySources, FEED_DIRECTORY_NAME, HeldEntry, Override, UrlSources};
+use blindlist_sources::{AuditEvent, EntryCounts, EntrySources, FEED_DIRECTORY_NAME, HeldEntry, Override, UrlSources};
 
 use super::publish::SizeArguments;
 use super::publisher_client::{PublisherArguments, WriteArguments, check_url_arguments};
@@ -29,6 +29,11 @@ pub enum Command {
         json: bool,
         #[arg(required = true, value_name = "URL")]
         urls: Vec<String>,
+    },
+    /// Print the manual actions with their time, user and reason, as JSON lines
+    Log {
+        #[command(flatten)]
+        publisher: PublisherArguments,
     },
     /// Accept a feed's held, outdated, rolled back or empty file, or remove the entries of a feed whose file is missing
     Accept {
@@ -66,17 +71,28 @@ pub fn run(command: Command) -> Result<ExitCode> {
             let results: Vec<UrlSources> = publisher.run_query(&publisher_api::Command::FindSources { urls })?;
             results.iter().try_for_each(|sources| if json { print_json(sources) } else { print_sources(sources) })
         }
-        Command::Accept { write, feed } => {
-            write.run_command(|dry_run| publisher_api::Command::AcceptFeed { feed, dry_run })
+        Command::Log { publisher } => publisher
+            .run_query::<Vec<AuditEvent>>(&publisher_api::Command::GetAuditTrail)?
+            .iter()
+            .try_for_each(print_json),
+        Command::Accept { write, feed } => write.run_command(
+            "feeds accept",
+            vec![feed.clone()],
+            &publisher_api::Command::AcceptFeed { feed, dry_run: write.dry_run },
+        ),
+        Command::AcceptEntry { write, url } => write.run_command(
+            "feeds accept-entry",
+            vec![url.clone()],
+            &publisher_api::Command::AcceptEntry { url, dry_run: write.dry_run },
+        ),
+        Command::Reset { write, size } => {
+            let (dry_run, size_overrides) = (write.dry_run, size.get_overrides());
+            write.run_command(
+                "feeds reset",
+                Vec::new(),
+                &publisher_api::Command::Reset { dry_run, accept_size: None, size_overrides },
+            )
         }
-        Command::AcceptEntry { write, url } => {
-            write.run_command(|dry_run| publisher_api::Command::AcceptEntry { url, dry_run })
-        }
-        Command::Reset { write, size } => write.run_command(|dry_run| publisher_api::Command::Reset {
-            dry_run,
-            accept_size: None,
-            size_overrides: size.get_overrides(),
-        }),
     }?;
     Ok(ExitCode::SUCCESS)
 }
@@ -129,5 +145,6 @@ fn describe_entry(entry: &EntrySources) -> String {
     notes.extend(entry.exception_sources.iter().map(|source| format!("exception of {source}")));
     notes.extend(notes.is_empty().then(|| "unattributed".to_owned()));
     notes.extend(entry.first_listed.as_ref().map(|time| format!("first listed {time}")));
+    notes.extend(entry.expires.as_ref().map(|time| format!("expires {time}")));
     notes.join("; ")
 }

@@ -2,6 +2,7 @@
 
 use std::path::PathBuf;
 use std::process::ExitCode;
+use std::time::Duration;
 
 use anyhow::Result;
 use blindlist_api::publisher_api::{GuardInput, Publication, PublicationResult, RequestHeader, send_publication};
@@ -13,6 +14,9 @@ use serde::Serialize;
 use super::publisher_client::{Summary, WriteArguments};
 use crate::import::{ImportArguments, MAX_SHOWN_ENTRIES, import_with_progress};
 use crate::output::{escape_text, print_json, print_progress};
+
+/// The audit trail names the entries of a publication with at most this many.
+const MAX_AUDITED_ENTRIES: usize = 100;
 
 /// The arguments of `publish` and `rollback`.
 #[derive(clap::Args)]
@@ -51,6 +55,9 @@ pub struct Arguments {
     /// Accept an update file without entries
     #[arg(long, requires = "update")]
     allow_empty: bool,
+    /// End the update's records, deletes and exceptions after this time, such as 7d
+    #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration, requires = "update")]
+    expires_in: Option<Duration>,
     #[command(flatten)]
     size: SizeArguments,
     #[command(flatten)]
@@ -126,11 +133,27 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
     let header = RequestHeader {
         replace: !arguments.update,
         expressions: true,
+        lifetime_seconds: arguments.expires_in.map(|duration| duration.as_secs()),
         guard: Some(guard),
         ..arguments.common.create_header(&import.changes)
     };
-    let publication =
-        Publication { header: &header, changes: &import.changes, expressions: &import.expressions, state: &[] };
+    let expressions = import.expressions.iter().filter(|_| import.expressions.len() <= MAX_AUDITED_ENTRIES);
+    let subjects = arguments
+        .files
+        .iter()
+        .map(|path| path.display().to_string())
+        .chain(expressions.map(|text| format!("{text:.200}")));
+    let note = arguments
+        .common
+        .write
+        .create_note(if arguments.update { "publish --update" } else { "publish" }, subjects.collect());
+    let publication = Publication {
+        header: &header,
+        audit_note: Some(&note),
+        changes: &import.changes,
+        expressions: &import.expressions,
+        state: &[],
+    };
     let send = || send_publication::<PublicationResult>(&client.socket, &publication, client.timeout);
     let summary = client.write_version(header.dry_run, send, |result| result.report)?;
     print_omissions(&summary.result.omissions);

@@ -5,9 +5,10 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use blindlist_api::ApiError;
-use blindlist_api::publisher_api::{Command, PublishReport, TableSize, send_command};
+use blindlist_api::publisher_api::{Command, PublishReport, TableSize, send_audited_command, send_command};
 use blindlist_deploy::config::{NodeFile, read_toml};
 use blindlist_protocol::{Trust, TrustAnchors};
+use blindlist_sources::AuditNote;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -38,6 +39,9 @@ pub struct WriteArguments {
     /// Report the effect without writing a version
     #[arg(long)]
     pub dry_run: bool,
+    /// Why the change is made, for `feeds log`
+    #[arg(long, value_name = "TEXT")]
+    reason: Option<String>,
 }
 
 /// What a command that writes a version prints.
@@ -97,10 +101,18 @@ impl PublisherArguments {
 }
 
 impl WriteArguments {
-    /// Runs the command that `create_command` returns for `dry_run`, and prints its effect.
-    pub fn run_command(&self, create_command: impl FnOnce(bool) -> Command) -> Result<()> {
-        let (client, dry_run) = (self.publisher.find_publisher()?, self.dry_run);
-        let send = || send_command::<PublishReport>(&client.socket, &create_command(dry_run), client.timeout);
+    /// Describes the command `action` for the audit trail. Under `sudo`, the user is the one who has called that.
+    pub fn create_note(&self, action: &str, subjects: Vec<String>) -> AuditNote {
+        let user = ["SUDO_USER", "LOGNAME", "USER"].into_iter().find_map(|name| std::env::var(name).ok());
+        let user = user.unwrap_or_else(|| format!("uid {}", rustix::process::getuid().as_raw()));
+        AuditNote { user, action: action.to_owned(), subjects, reason: self.reason.clone() }
+    }
+
+    /// Runs `command`, which is the `action` on `subjects`, and prints its effect.
+    pub fn run_command(&self, action: &str, subjects: Vec<String>, command: &Command) -> Result<()> {
+        let (client, dry_run, note) =
+            (self.publisher.find_publisher()?, self.dry_run, self.create_note(action, subjects));
+        let send = || send_audited_command::<PublishReport>(&client.socket, command, &note, client.timeout);
         print_json(&client.write_version(dry_run, send, |report| *report)?)
     }
 }

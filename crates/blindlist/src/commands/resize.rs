@@ -4,13 +4,16 @@ use anyhow::Result;
 use blindlist_api::publisher_api::{Command, TableSize, send_command};
 use serde::Serialize;
 
-use super::publisher_client::{Summary, WriteArguments};
+use super::publisher_client::{PublisherArguments, Summary};
 use crate::output::{print_json, print_progress};
 
 #[derive(clap::Args)]
 pub struct Arguments {
     #[command(flatten)]
-    write: WriteArguments,
+    publisher: PublisherArguments,
+    /// Report the effect without writing a version
+    #[arg(long)]
+    dry_run: bool,
     /// The new capacity of the list
     #[arg(long, value_name = "COUNT")]
     max_records: u64,
@@ -23,7 +26,7 @@ struct Report {
     size: TableSize,
 }
 
-pub fn run(Arguments { write: WriteArguments { publisher, dry_run }, max_records }: Arguments) -> Result<()> {
+pub fn run(Arguments { publisher, dry_run, max_records }: Arguments) -> Result<()> {
     let client = publisher.find_publisher()?;
     #[cfg(feature = "tools")]
     let cluster = publisher.dir.as_deref().map(crate::launcher::LocalCluster::open).transpose()?;

@@ -42,6 +42,8 @@ pub fn run(Arguments { common, to, feed, store_directory }: Arguments) -> Result
     let (changes, state): (Vec<_>, _) =
         (contents.table.iter_records().map(Change::Upsert).collect(), contents.metadata.encode());
     drop(contents);
+    let note =
+        common.write.create_note("rollback", [format!("version {to}")].into_iter().chain(feed.clone()).collect());
     let header = RequestHeader {
         replace: true,
         rollback: true,
@@ -49,7 +51,8 @@ pub fn run(Arguments { common, to, feed, store_directory }: Arguments) -> Result
         rollback_feed: feed,
         ..common.create_header(&changes)
     };
-    let publication = Publication { header: &header, changes: &changes, expressions: &[], state: &state };
+    let publication =
+        Publication { header: &header, audit_note: Some(&note), changes: &changes, expressions: &[], state: &state };
     let send = || send_publication::<RollbackResult>(&client.socket, &publication, client.timeout);
     let summary = client.write_version(header.dry_run, send, |result| result.report)?;
     print_omissions(&summary.result.details.omissions);

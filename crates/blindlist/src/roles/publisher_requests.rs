@@ -42,10 +42,11 @@ impl RequestHandler {
         stream.set_read_timeout(Some(READ_TIMEOUT))?;
         let requester = Arc::downgrade(connection);
         let is_current = Arc::new(move || requester.upgrade().is_some_and(|connection| !is_closed(&connection.socket)));
-        let context = EditContext { dry_run: false, is_current };
         let request = read_request(&mut BufReader::new(self.uploads.create_reader(connection)), self.max_change_count);
         let _guard = connection.begin_request();
-        let result = match request {
+        let audit_note = request.as_ref().ok().and_then(|(_, note)| note.clone());
+        let context = EditContext { dry_run: false, is_current, audit_note };
+        let result = match request.map(|(request, _)| request) {
             Ok(Request::Publish(header, changes, _, state)) if header.replace && header.rollback => {
                 self.restore_version(header, changes, state, context)
             }
@@ -77,6 +78,7 @@ impl RequestHandler {
             has_feed_directory: self.has_feed_directory,
             size_overrides: select_overrides(guard.accept_size, guard.size_overrides),
             is_rolling_window: guard.rolling_window,
+            lifetime_seconds: header.lifetime_seconds,
             files: guard.files,
         };
         let context = EditContext { dry_run: header.dry_run, ..context };
@@ -109,10 +111,11 @@ impl RequestHandler {
     fn run_command(&self, command: Command, context: EditContext) -> Result<Value, Failure> {
         let create_context = |dry_run| EditContext { dry_run, ..context };
         Ok(match command {
-            Command::Allow { urls, dry_run } => {
+            Command::Allow { urls, dry_run, lifetime_seconds } => {
                 let arguments = urls.clone();
-                let (report, not_listed) =
-                    self.editor.edit_list(create_context(dry_run), move |sources| sources.allow_urls(&urls))?;
+                let (report, not_listed) = self
+                    .editor
+                    .edit_list(create_context(dry_run), move |sources| sources.allow_urls(&urls, lifetime_seconds))?;
                 self.watcher.refresh_decisions(false);
                 // A `Failure` would state that the list is unchanged.
                 let search = self.editor.query_list(move |sources| sources.find_narrower_entries(&arguments));
@@ -141,6 +144,7 @@ impl RequestHandler {
             }
             Command::GetTableSize => json!(self.submitter.read_table_size()?),
             Command::GetAllowlist => json!(self.editor.query_list(|sources| Ok(sources.list_allowlist()))?),
+            Command::GetAuditTrail => json!(self.editor.query_list(|sources| sources.list_audit_events())?),
             Command::GetStatus => {
                 let report = self.watcher.read_report()?;
                 let entry_counts = self.editor.query_list(|sources| sources.count_entries())?;

@@ -377,3 +377,29 @@ fn export_marks_exceptions_and_publish_reads_them_back() {
     assert_eq!(fixture.run_json("publish export.jsonl")["skipped"], 0);
     assert_eq!(fixture.run("export").stdout, expected);
 }
+
+#[test]
+fn manual_actions_expire_and_are_logged_with_their_user_and_reason() {
+    let fixture = Fixture::start_with_feeds("", &[("feed.txt", "a.example\n")]);
+    fixture.write_file("update.txt", "b.example\n");
+    for action in ["allow a.example", "publish --update update.txt"] {
+        let mut command = fixture.create_command(&format!("{action} --expires-in 1s --reason ticket-7"));
+        run_command(command.env("SUDO_USER", "ada"), b"").expect_exit_code(0);
+    }
+    fixture.run("publish update.txt --expires-in 1s").expect_error("--update");
+    wait_until("both have expired", || fixture.check_urls("a.example b.example") == ["listed", "not_listed"]);
+    let (expiries, actions): (Vec<_>, Vec<_>) = fixture
+        .run("feeds log")
+        .expect_exit_code(0)
+        .parse_lines()
+        .into_iter()
+        .partition(|event| event["action"] == "expire");
+    let actions =
+        actions.iter().map(|event| json!([event["user"], event["action"], event["subjects"], event["reason"]]));
+    let expected = [
+        json!(["ada", "allow", ["a.example"], "ticket-7"]),
+        json!(["ada", "publish --update", ["update.txt", "b.example/"], "ticket-7"]),
+    ];
+    assert_eq!(Vec::from_iter(actions), expected);
+    assert_eq!(expiries.iter().map(|event| event["subjects"].as_array().unwrap().len()).sum::<usize>(), 2);
+}
