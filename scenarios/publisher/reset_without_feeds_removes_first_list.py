@@ -1,4 +1,4 @@
-"""PUB14 (bug 2140): without a feed, the `feeds reset` that `allow HOST` names unlists only what a rollback has restored.
+"""PUB14 (bug 2140): without a feed, the `feeds reset` that the fault names unlists only what a rollback has restored.
 
 Trigger: the only feed is removed, and a rollback restores its entries. The first list is a tenth of the list.
 Control: `publish --update` has named the entries of the first list.
@@ -18,7 +18,7 @@ def run_case(cluster, is_control):
     os.remove(cluster.get_feed_path("feed"))
     cluster.log_command("feeds accept", "feed")
     cluster.log_command("rollback", "--to", version)
-    assert "feeds reset" in cluster.log_command("allow", "shop.example", check=False).stderr
+    assert "feeds reset" in cluster.get_faults()["."]
     cluster.log_command("feeds reset")
     assert cluster.count_listed(feed_hosts) == 0
     cluster.log_command("allow", "shop.example")

@@ -7,10 +7,12 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use blindlist_table::{Change, Record, RecordKind};
 use blindlist_url::hash_expression;
+use rayon::prelude::*;
 
 use crate::catalog::{Catalog, SourceId};
 use crate::entry::Entry;
 use crate::rewrite::{Rewrite, list_expressions};
+use crate::state::{find_change, get_upsert, is_exception};
 use crate::{Hash, SourceError, Sources};
 
 /// Returns the exception record of `hash`.
@@ -36,7 +38,14 @@ impl Catalog {
 impl Sources<'_> {
     /// Returns the number of exception records.
     pub(crate) fn count_exceptions(&self) -> u64 {
-        self.catalog.list_exception_candidates().keys().filter(|hash| self.has_exception(hash)).count() as u64
+        self.count_exceptions_after(&[]) as u64
+    }
+
+    /// Returns the number of exception records after the sorted `changes`.
+    pub(crate) fn count_exceptions_after(&self, changes: &[Change]) -> usize {
+        let is_kept = |hash: &&Hash| self.has_exception(hash) && find_change(changes, hash).is_none();
+        let added_count = changes.par_iter().filter_map(get_upsert).filter(|record| is_exception(record)).count();
+        self.catalog.list_exception_candidates().keys().filter(is_kept).count() + added_count
     }
 
     /// Returns whether no source but `sources` has a record for `hash` after `rewrite`.
@@ -85,7 +94,7 @@ impl Sources<'_> {
         let resolve = |(hash, expression): (Hash, &str)| {
             Ok((hash, expression.to_owned(), self.resolve_exception(rewrite, &hash, expression)?))
         };
-        let results: Vec<_> = candidates.into_iter().map(resolve).collect::<Result<_, SourceError>>()?;
+        let results: Vec<_> = candidates.into_par_iter().map(resolve).collect::<Result<_, SourceError>>()?;
         for (hash, expression, (is_present, is_overridden)) in results {
             if !is_overridden {
                 rewrite.catalog.exception_overrides.remove(&expression);

@@ -64,6 +64,8 @@ pub enum SourceError {
     FormatVersion { actual: u8, max: u8 },
     #[error(transparent)]
     Table(#[from] blindlist_table::TableError),
+    #[error("the list would have {exception_count} exceptions; the limit is {}", blindlist_table::MAX_EXCEPTION_COUNT)]
+    TooManyExceptions { exception_count: usize },
     #[error("the feed state would take {size} bytes; the limit from max_records is {max_size}")]
     StateTooLarge { size: usize, max_size: usize },
     #[error(

@@ -3,7 +3,8 @@
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use blindlist_table::{
-    Applied, Change, ChangeCounts, Metadata, Record, RecordKind, Table, TableError, get_max_metadata_size,
+    Applied, Change, ChangeCounts, MAX_EXCEPTION_COUNT, Metadata, Record, RecordKind, Table, TableError,
+    get_max_metadata_size,
 };
 use rayon::prelude::*;
 
@@ -138,12 +139,16 @@ impl<'a> Sources<'a> {
         ChangeCounts { added, changed, removed }
     }
 
-    /// Returns the effect of `update` on the table, unless the table or the metadata would exceed its limit.
+    /// Returns the effect of `update` on the table, unless the records, the exceptions or the metadata would exceed a limit.
     pub(crate) fn check_limits(&self, update: &Update) -> Result<ChangeCounts, SourceError> {
         let (counts, geometry) = (self.count_changes(&update.changes), self.table.geometry());
         let (record_count, max_records) = (self.record_count + counts.added - counts.removed, geometry.max_records());
         if record_count > max_records {
             return Err(TableError::TooManyRecords { record_count, max_records }.into());
+        }
+        let exception_count = self.count_exceptions_after(&update.changes);
+        if exception_count > MAX_EXCEPTION_COUNT {
+            return Err(SourceError::TooManyExceptions { exception_count });
         }
         let (changes, max_size) = (&update.metadata_changes, get_max_metadata_size(geometry));
         let mut size = self.metadata.get_encoded_size() + changes.len();

@@ -1,7 +1,7 @@
 //! Exception records of the allowlist, of feeds and of publications.
 
 use blindlist_sources::{Contents, EditContext, ManualMode, SizeOverrides, create_exception};
-use blindlist_table::Change;
+use blindlist_table::{Change, MAX_EXCEPTION_COUNT};
 use blindlist_url::hash_expression;
 
 use crate::harness::{Publisher, create_options};
@@ -121,4 +121,14 @@ fn rollback_overrides_the_exceptions_of_a_feed_until_it_agrees_or_is_reset() {
             assert_eq!(publisher.watcher.get_report().describe_faults().count(), 0);
         }
     }
+}
+
+#[test]
+fn feed_with_too_many_exceptions_is_refused_alone() {
+    let publisher = Publisher::with_capacity(100_000);
+    let exceptions: String = (0..=MAX_EXCEPTION_COUNT).map(|index| format!("@@||v.example/{index}/\n")).collect();
+    publisher.write_file("large", format!("||v.example^\n{exceptions}"));
+    assert_eq!(publisher.update_feed("small", "a.example\n"), "ok");
+    assert!(publisher.get_fault("large").contains("exceptions; the limit"), "{}", publisher.get_fault("large"));
+    publisher.expect_list("a.example\n");
 }

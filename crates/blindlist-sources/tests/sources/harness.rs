@@ -194,7 +194,7 @@ impl Publisher {
 
     pub fn disallow_url(&self, url: &str) -> Result<PublishReport, Failure> {
         let urls = [url.to_owned()];
-        self.edit_list(move |sources| sources.disallow_urls(&urls, None))
+        self.edit_list(move |sources| sources.disallow_urls(&urls))
     }
 
     /// Returns the entries that `allow` names for `urls`, and the count of those that it cannot search.
@@ -239,7 +239,7 @@ impl Publisher {
     /// Returns the expressions that were not listed.
     pub fn allow_urls(&self, urls: &[&str]) -> Result<Vec<String>, String> {
         let urls: Vec<_> = urls.iter().map(|&url| url.to_owned()).collect();
-        let result = self.editor.edit_list(EditContext::default(), move |sources| sources.allow_urls(&urls));
+        let result = self.editor.edit_list(EditContext::default(), move |sources| sources.allow_urls(&urls, None));
         result.map(|(_, not_listed)| not_listed).map_err(|failure| failure.to_string())
     }
 
