@@ -1,6 +1,7 @@
 //! The state of one entry: what each of its sources states about it.
 
 use std::borrow::Cow;
+use std::ops::Range;
 
 use blindlist_feed::get_specificity;
 use blindlist_table::{MAX_DETAIL_SIZE, Record, ThreatType};
@@ -178,6 +179,13 @@ impl<'a> Header<'a> {
             }
             _ => (Self::default(), value),
         })
+    }
+
+    /// Returns where the metadata `value` has an expression. The range is empty if it has none.
+    pub fn find_expression(value: &[u8]) -> Range<usize> {
+        let expression = Header::split_value(value).map_or("", |(header, _)| header.expression);
+        let start = expression.as_bytes().first().and_then(|byte| value.element_offset(byte)).unwrap_or(0);
+        start..start + expression.len()
     }
 
     /// Returns whether the table lists the entry and its expression is known.

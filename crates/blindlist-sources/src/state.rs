@@ -4,11 +4,12 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use blindlist_table::{
     Applied, Change, ChangeCounts, MAX_EXCEPTION_COUNT, Metadata, Record, RecordKind, Table, TableError,
-    get_max_metadata_size,
+    compact_metadata_changes, get_max_metadata_size,
 };
 use rayon::prelude::*;
 
 use crate::catalog::Catalog;
+use crate::entry::Header;
 use crate::{Hash, PopularHosts, SourceError};
 
 /// The changes that one operation makes.
@@ -197,7 +198,7 @@ impl<'a> Sources<'a> {
         };
         Update {
             changes: self.layers.into_iter().reduce(concatenate).unwrap_or_default(),
-            metadata_changes,
+            metadata_changes: compact_metadata_changes(metadata_changes, Header::find_expression),
             reads_whole_table: self.has_listed_hashes.into_inner(),
         }
     }

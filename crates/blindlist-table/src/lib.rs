@@ -47,8 +47,8 @@ pub use merkle_tree::NodeDiff;
 pub use merkle_tree::compute_root;
 #[cfg(feature = "builder")]
 pub use metadata::{
-    METADATA_SHARD_COUNT, Metadata, MetadataKey, get_max_metadata_size, get_metadata_shard_index,
-    iter_metadata_entries, write_metadata_entry,
+    METADATA_SHARD_COUNT, Metadata, MetadataKey, compact_metadata_changes, get_max_metadata_size,
+    get_metadata_shard_index, iter_metadata_entries, write_metadata_entry,
 };
 pub use prefilter::{
     FilterMatch, LayeredPrefilter, MAX_EXCEPTION_COUNT, MAX_POPULAR_SITES, PREFIX_BITS_RANGE, PopularSites, Prefilter,

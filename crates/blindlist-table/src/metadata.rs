@@ -1,6 +1,10 @@
 //! A key-value map that is replicated with each version. Only publishers interpret its values.
 
+use std::borrow::Cow;
+use std::ops::Range;
 use std::sync::Arc;
+
+use sha2::{Digest, Sha256};
 
 use crate::encoding::{DecodeError, Reader};
 use crate::geometry::Geometry;
@@ -10,6 +14,15 @@ use crate::parallel;
 pub const METADATA_SHARD_COUNT: usize = 1 << 12;
 /// A value size of at least this is encoded as this byte and a `u32`.
 const LONG_SIZE_MARKER: u8 = u8::MAX;
+
+/// Starts the compact form of changes. In the plain form it would remove the highest key, which no entry can follow.
+const COMPACT_PREFIX: [u8; 33] = {
+    let mut prefix = [u8::MAX; 33];
+    prefix[32] = 0;
+    prefix
+};
+/// Follows [`COMPACT_PREFIX`].
+const COMPACT_FORMAT_VERSION: u8 = 1;
 
 /// A key of the map. Keys are uniformly distributed hashes, apart from a few constants.
 pub type MetadataKey = [u8; 32];
@@ -27,6 +40,10 @@ pub fn get_metadata_shard_index(key: &MetadataKey) -> usize {
 /// Appends one entry to encoded changes, whose keys must increase. An empty `value` removes the key.
 pub fn write_metadata_entry(output: &mut Vec<u8>, key: &MetadataKey, value: &[u8]) {
     output.extend_from_slice(key);
+    write_value(output, value);
+}
+
+fn write_value(output: &mut Vec<u8>, value: &[u8]) {
     match u8::try_from(value.len()) {
         Ok(size) if size < LONG_SIZE_MARKER => output.push(size),
         _ => {
@@ -38,18 +55,60 @@ pub fn write_metadata_entry(output: &mut Vec<u8>, key: &MetadataKey, value: &[u8
 }
 
 fn read_entry<'a>(reader: &mut Reader<'a>) -> Result<(&'a MetadataKey, &'a [u8]), DecodeError> {
-    let key = reader.read_array()?;
+    Ok((reader.read_array()?, read_value(reader)?))
+}
+
+fn read_value<'a>(reader: &mut Reader<'a>) -> Result<&'a [u8], DecodeError> {
     let size = match reader.read_u8()? {
         LONG_SIZE_MARKER => reader.read_u32()? as usize,
         size => size.into(),
     };
-    Ok((key, reader.read_bytes(size)?))
+    reader.read_bytes(size)
 }
 
 /// Iterates over the outputs of [`write_metadata_entry`] in `bytes`, up to the first invalid one.
 pub fn iter_metadata_entries(bytes: &[u8]) -> impl Iterator<Item = (&MetadataKey, &[u8])> {
     let mut reader = Reader(bytes);
     std::iter::from_fn(move || read_entry(&mut reader).ok())
+}
+
+/// Returns `changes` without each key that is the SHA-256 of the part of its value that `find_preimage` names.
+///
+/// An entry of the result is the size of that part and its offset, or 0 and the key, and then the value with its size.
+pub fn compact_metadata_changes(changes: Vec<u8>, find_preimage: impl Fn(&[u8]) -> Range<usize>) -> Vec<u8> {
+    let mut output = [&COMPACT_PREFIX[..], &[COMPACT_FORMAT_VERSION]].concat();
+    for (key, value) in iter_metadata_entries(&changes) {
+        let range = find_preimage(value);
+        match (u8::try_from(range.len()), u8::try_from(range.start), value.get(range)) {
+            (Ok(size @ 1..), Ok(offset), Some(preimage)) if Sha256::digest(preimage) == *key => {
+                output.extend([size, offset])
+            }
+            _ => output.extend([0].iter().chain(key)),
+        }
+        write_value(&mut output, value);
+    }
+    if output.len() < changes.len() { output } else { changes }
+}
+
+/// Undoes [`compact_metadata_changes`].
+fn expand_changes(changes: &[u8]) -> Result<Cow<'_, [u8]>, DecodeError> {
+    let mut reader = match changes.strip_prefix(&COMPACT_PREFIX) {
+        None | Some([]) => return Ok(changes.into()),
+        Some([COMPACT_FORMAT_VERSION, entries @ ..]) => Reader(entries),
+        Some(_) => return Err(DecodeError::Invalid("unknown format version of metadata changes")),
+    };
+    let mut output = Vec::new();
+    while !reader.0.is_empty() {
+        let (key, value) = match usize::from(reader.read_u8()?) {
+            0 => read_entry(&mut reader).map(|(key, value)| (*key, value))?,
+            size => {
+                let (offset, value) = (usize::from(reader.read_u8()?), read_value(&mut reader)?);
+                (Sha256::digest(value.get(offset..offset + size).ok_or(DecodeError::Truncated)?).into(), value)
+            }
+        };
+        write_metadata_entry(&mut output, &key, value);
+    }
+    Ok(output.into())
 }
 
 struct Shard {
@@ -112,11 +171,12 @@ impl Metadata {
         self.shards.get(index).and_then(Option::as_ref).map_or(&[], |shard| &shard.bytes)
     }
 
-    /// Returns the map that results from `changes`, a sequence of [`write_metadata_entry`] outputs.
+    /// Returns the map that results from `changes`, a sequence of [`write_metadata_entry`] outputs or its compact form.
     pub fn apply_changes(&self, changes: &[u8]) -> Result<Self, DecodeError> {
         if changes.is_empty() {
             return Ok(self.clone());
         }
+        let changes = &*expand_changes(changes)?;
         let mut shard_sizes = vec![0; METADATA_SHARD_COUNT];
         let (mut reader, mut previous_key, mut entry_count) = (Reader(changes), None, 0);
         while !reader.0.is_empty() {
@@ -225,6 +285,23 @@ mod tests {
                 let decoded = Metadata::default().apply_changes(&metadata.encode()).unwrap();
                 prop_assert_eq!(decoded.compute_digest(), metadata.compute_digest());
             }
+        }
+    }
+
+    #[test]
+    fn compact_changes_omit_only_the_keys_that_their_values_determine() {
+        let create_value = |index: u8, size| [vec![7], vec![index; size], vec![9]].concat();
+        let values = (0..20).map(|index| create_value(index, [1, 40, 255, 256][usize::from(index % 4)]));
+        let mut map: BTreeMap<MetadataKey, _> =
+            values.map(|value| (Sha256::digest(&value[1..value.len() - 1]).into(), value)).collect();
+        map.extend([([1; 32], create_value(1, 40)), ([2; 32], Vec::new())]);
+        let plain = encode_map(&map);
+        let compact = compact_metadata_changes(plain.clone(), |value| 1..value.len().saturating_sub(1));
+        assert_eq!(plain.len() - compact.len(), 15 * 30 - 7 - COMPACT_PREFIX.len() - 1);
+        assert_eq!(expand_changes(&compact).unwrap(), plain);
+        assert!(Metadata::default().apply_changes(&compact[..compact.len() - 1]).is_err());
+        for entries in [&[2][..], &[COMPACT_FORMAT_VERSION, 2, 0, 1, 7]] {
+            assert!(Metadata::default().apply_changes(&[&COMPACT_PREFIX, entries].concat()).is_err());
         }
     }
 
