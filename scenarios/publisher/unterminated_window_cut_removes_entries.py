@@ -15,6 +15,7 @@ def run_case(cluster, is_control):
     urls = [f"{host}/forms/evil" for host in create_hosts("base", 1000)]
     for additions in ([], ["new-0.example"]):
         cluster.write_feed("a.txt", "\n".join(additions + urls).encode())
+    cluster.log_command("feeds accept", "a.txt")
     assert cluster.count_listed(urls) == len(urls)
     cluster.write_feed("a.txt", "\n".join(create_hosts("new", 2) + urls[:11])[:-8].encode())
     faults = cluster.get_faults()

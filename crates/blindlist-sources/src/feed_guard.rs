@@ -9,6 +9,8 @@ use crate::guard::{FEW_ENTRIES, SizeChange, has_end_marker};
 
 /// A few unknown entries in place of over this many times as many are the links of an error response.
 const ERROR_RESPONSE_FACTOR: u64 = 10;
+/// A rolling window that lacks its last entry may fall to its count divided by this.
+const WINDOW_FALL_DIVISOR: u64 = 10;
 /// The last second that RFC 3339 can express.
 const MAX_UNIX_SECONDS: u64 = 253_402_300_799;
 
@@ -147,12 +149,15 @@ impl FeedState {
             && (1..=FEW_ENTRIES).contains(&size.entry_count)
             && size.entry_count * ERROR_RESPONSE_FACTOR < size.previous_count
             && !file.ending.has_trailer;
+        let is_window_cut = size.entry_count < size.previous_count / WINDOW_FALL_DIVISOR
+            && !difference.has_last_entry
+            && !size.is_declared_complete;
         let (verdict, direction, previous_count, effect) =
             if (SizeChange { previous_count: self.applied.nonzero_count, ..size }).is_large_rise() {
                 (Verdict::Ignore, "grown", self.applied.nonzero_count, "is ignored")
             } else if is_error_response {
                 (Verdict::Ignore, "shrunk", size.previous_count, "may be an error response, and is ignored")
-            } else if size.is_large_fall() {
+            } else if size.is_large_fall() || is_window_cut {
                 (Verdict::AddLines, "shrunk", size.previous_count, "removes nothing")
             } else {
                 return None;

@@ -112,6 +112,23 @@ fn change_restarts_the_delay_and_a_fall_beyond_the_size_guard_outlasts_it() {
 }
 
 #[test]
+fn rolling_window_falls_below_a_tenth_only_with_its_last_entry() {
+    let publisher = Publisher::new();
+    publisher.write_file("feeds.toml", ROLLING_SETTINGS);
+    for (indices, fault, listed) in [
+        (0..1000, "ok", 0..1000),
+        (990..1010, "ok", 990..1010),
+        (1000..6000, "ok", 1000..6000),
+        (7000..8000, "ok", 7000..8000),
+        (7000..7099, "shrunk", 7000..8000),
+        (9000..9100, "ok", 9000..9100),
+    ] {
+        assert_eq!(publisher.update_feed("feed", format_hosts("a", indices.clone())), fault, "{indices:?}");
+        publisher.expect_list(format_hosts("a", listed));
+    }
+}
+
+#[test]
 fn setting_that_a_fault_names_ends_it() {
     for (contents, setting) in [
         (format_hosts("b", 0..300), "rolling_window = true"),
