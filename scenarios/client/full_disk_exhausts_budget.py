@@ -30,7 +30,9 @@ def test_restarts(directory):
         )
         assert is_protected or start_count > 1
         agent.stop_process()
-    return status["download_fault"] == "budget_exhausted"
+        if not is_protected:
+            return True
+    return False
 
 
 run_test(test_restarts)

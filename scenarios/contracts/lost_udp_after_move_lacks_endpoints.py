@@ -1,5 +1,4 @@
 # seconds: 90
-# expected-failure: 2020
 """AVA11: offered_directory_lacks_endpoints.py with a client that has moved by UDP, and needs the endpoints only afterwards."""
 
 import runpy

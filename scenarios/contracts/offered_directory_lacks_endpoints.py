@@ -1,5 +1,4 @@
 # seconds: 70
-# expected-failure: 2020
 # variant: --restart
 """AVA11, docs/operations.md ("Drain a cell": moving only delays lookups): a client ignores the endpoints of an offered directory.
 

@@ -76,7 +76,6 @@ def has_bug() -> bool:
     runbook.run_commands('restart_nodes a "a-frontend-*"')
     require(wait_until(lambda: agent.is_listed("listed-2.example"), 40), "the agent does not answer after the restart")
     print_log(f"on the first network: {agent.describe_status()}")
-    require(not list(Path("state").glob("*/confirmed-*")), "the agent has stored a directory")
     run_shell(f"""set -e; ip -n client -batch - <<<"address del {OLD_ADDRESS}/24 dev eth0
         address add {NEW_ADDRESS}/24 dev eth0
         route add default via 10.9.1.1" """)

@@ -1,9 +1,8 @@
 # seconds: 60
-# expected-failure: 2026
 """PRE8, docs/prefilter.md: a client that has begun a damaged snapshot ignores a newer, intact one at the same mirror.
 
-The mirror's copy of the first snapshot has one flipped bit. A later update brings a second snapshot. The agent's budget has
-room for it, and the agent even restarts. --control: the agent first starts after that update.
+The mirror's copy of the first snapshot has one flipped bit. A later update brings a second snapshot. The agent
+restarts meanwhile. --control: the agent first starts after that update.
 """
 
 import glob

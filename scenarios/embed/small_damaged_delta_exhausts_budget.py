@@ -1,12 +1,11 @@
 # seconds: 90
-# expected-failure: 2021
 # variant: --repair
-"""PRE5, docs/prefilter.md ("A snapshot replaces a missing or damaged delta"): retries of a damaged delta exhaust the budget.
+"""PRE5, docs/prefilter.md ("A snapshot replaces a missing or damaged delta"): retries of a damaged delta delay other files.
 
-The agent's budget is unused, and the delta has under an eighth of the snapshot's size, so the publisher writes no newer
+The delta has under an eighth of the snapshot's size, so the publisher writes no newer
 snapshot. The only source has one flipped bit in that delta. A later update then adds an intact snapshot, or with --repair
 the file is repaired. The agent must reach the served version.
---control: the later update or the repair precedes the agent's start. --http uses a web server, whose backoff takes 13 minutes.
+--control: the later update or the repair precedes the agent's start. --http uses a web server, whose backoff is longer.
 """
 
 import glob
@@ -45,7 +44,6 @@ def test_damaged_delta(directory: str) -> bool:
     reference_agent = Agent(f"{directory}/reference", cluster.client_file, [cluster.filter_directory])
     assert wait_until(agent.is_protected, 60)
     time.sleep(2)
-    # A restart releases the budget of the first snapshot.
     agent.stop_process()
     version = publish_records("first", 28_000)
     snapshot_size = max(map(os.path.getsize, glob.glob(f"{mirror_directory}/*-*.snapshot")))
@@ -61,7 +59,8 @@ def test_damaged_delta(directory: str) -> bool:
             file.write(contents)
     if not IS_CONTROL:
         agent.start_process()
-        wait_until(lambda: agent.get_status()["download_fault"] == "budget_exhausted", 900 if IS_HTTP else 90)
+        assert wait_until(lambda: agent.get_status()["download_fault"] == "invalid", 60)
+        time.sleep(900 if IS_HTTP else 30)
         print_log("with the damaged delta:", agent.get_status())
     if IS_REPAIRED:
         for path in delta_paths:
@@ -73,11 +72,11 @@ def test_damaged_delta(directory: str) -> bool:
         agent.start_process()
     is_current = wait_until(
         lambda: agent.is_protected() and agent.check_url("http://a.b.unlisted.test/c/d").get("version", 0) >= version,
-        100 if IS_HTTP else 20,
+        900 if IS_HTTP else 20,
     )
     print_log(agent.get_status(), agent.check_url("http://www.first-7.test/account/login?next=1"))
     print(agent.read_log()[-700:])
     return not is_current
 
 
-run_test(test_damaged_delta, 1200 if IS_HTTP else 285)
+run_test(test_damaged_delta, 2000 if IS_HTTP else 285)

@@ -20,8 +20,10 @@ def test_takeover(directory):
         "disable_links = true\nfilter_update_interval_ms = 45000",
     )
     assert wait_until(lambda: agent.check_url("listed-1.example").get("suspected"), 20)
+    assert wait_until(lambda: agent.get_status()["protection"]["cause"] == "links_disabled", 20)
+    mirrors[0].requests.clear()
     agent.reload_config(cluster.client_file, sources[:2])
-    assert wait_until(lambda: mirrors[1].requests, 10)
+    assert wait_until(lambda: mirrors[0].requests, 10)
     if not IS_CONTROL:
         agent.reload_config(cluster.client_file, sources)
     time.sleep(3)

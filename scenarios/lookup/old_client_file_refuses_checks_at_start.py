@@ -1,8 +1,7 @@
 # seconds: 45
-# expected-failure: 1481
 """CLI4, OPS9: after both operators have left the addresses of a client's file, each start refuses checks for about 3 s.
 
-The agent has stored both new directories, but uses them only after 5 s, and checks wait for 2.8 s.
+The agent needs both new directories from its mirror, and checks wait for only 2.8 s.
 --control leaves the drained cell running.
 """
 
@@ -17,7 +16,6 @@ def test_start():
     sites.add_cell()
     sites.drain_cell(0)
     agent = sites.add_agent()
-    assert wait_until(lambda: len(glob.glob(f"{agent.name}/state/*/confirmed-*")) == 2, 60)
     assert wait_until(lambda: glob.glob(f"{agent.name}/state/*/filter.log"), 30)
     agent.process.terminate()
     agent.process.wait()

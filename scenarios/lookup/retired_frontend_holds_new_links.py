@@ -1,8 +1,8 @@
 # seconds: 80
-"""AVA2, OPS9: one frontend that returns after its cell was drained keeps new links from the stored directory for many ticks.
+"""AVA2, OPS9: one frontend that returns after its cell was drained keeps new links from the published directory for many ticks.
 
 The frontend of host a-0 is down while cell 0 is drained and stopped, and then starts with its earlier files. It completes handshakes, but lists
-no version and offers no newer directory. Agents with the first client file and both new directories stored start again.
+no version and offers no newer directory. Agents with the first client file start again.
 --control leaves it down.
 """
 
@@ -23,8 +23,7 @@ def test_start():
     names = sites.run_shell("blindlist init nodes --dir a/$site --host a-0 | grep frontend").stdout.split()
     sites.drain_cell(0)
     agents = [sites.add_agent() for _ in range(AGENT_COUNT)]
-    assert wait_until(lambda: len(glob.glob("agent-*/state/*/confirmed-*")) == 2 * AGENT_COUNT, 120)
-    assert wait_until(lambda: len(glob.glob("agent-*/state/*/filter.log")) == AGENT_COUNT, 30)
+    assert wait_until(lambda: len(glob.glob("agent-*/state/*/filter.log")) == AGENT_COUNT, 120)
     for agent in agents:
         agent.process.terminate()
         agent.process.wait()

@@ -41,7 +41,7 @@ pub struct AgentFile {
     /// Further locations of the same files, for when `filter_source` fails.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub filter_mirrors: Vec<String>,
-    /// Where the prefilter and the operators' directories are kept between runs. The default is `$STATE_DIRECTORY`.
+    /// Where the prefilter and the key statements are kept between runs. The default is `$STATE_DIRECTORY`.
     pub state_directory: Option<PathBuf>,
     /// See [`ClientOptions::disable_links`](blindlist_client::ClientOptions::disable_links).
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]

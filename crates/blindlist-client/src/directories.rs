@@ -1,10 +1,11 @@
 //! Directories in the lanes.
 //!
-//! An operator could sign a directory for one client, whose addresses would then identify the device. So a directory
-//! that its own operator offers lasts only as long as the links, and one that the other operator names is kept.
+//! An operator could sign a directory for one client, whose addresses would then identify the device. Even one that all
+//! clients get shows when the device was last online. So new links start from the configured directory, and any other
+//! lasts only as long as the links.
 //!
-//! Even a kept directory shows when the device was last online. So new links start from the configured one, and fetch a
-//! newer one again. They fall back to the kept one only while its operator lists no version and the other supplies none.
+//! A host name can outlast them in a resolver. So endpoints come only from a *confirmed* directory: one that is configured,
+//! that the other operator names, or that the publisher has passed on to the mirrors.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -17,8 +18,10 @@ use crate::operator_link::OperatorLink;
 
 /// On new links, and again after this many ticks, each operator is asked which directory of the other it has.
 const POLL_INTERVAL_TICKS: u32 = 64;
-/// New links use the kept directory no earlier than this.
-const FALLBACK_TIMEOUT: Duration = Duration::from_secs(5);
+/// New links ask the other operator for a directory once its owner has listed no version for this long.
+const OWNER_TIMEOUT: Duration = Duration::from_secs(5);
+/// They ask the mirrors after this long, which leaves time to join before checks are refused.
+const MIRROR_DELAY: Duration = Duration::from_secs(1);
 
 /// The download of a [`DirectoryId`], or of the directory that it names.
 struct Confirmation {
@@ -33,11 +36,9 @@ pub(crate) struct DirectoryTracker {
     operator: Operator,
     /// What new links start from.
     configured: Arc<Directory>,
-    /// The newest directory that is configured, or that the other operator has ever named.
-    kept: Arc<Directory>,
-    /// The same for the current links, unless they have fallen back to `kept`.
+    /// The newest confirmed directory of the current links.
     confirmed: Arc<Directory>,
-    fallback_time: Time,
+    start_time: Time,
     /// Whether the current links have had a session with the operator.
     has_had_session: bool,
     /// The download of the directory that the operator itself offers.
@@ -49,14 +50,12 @@ pub(crate) struct DirectoryTracker {
 }
 
 impl DirectoryTracker {
-    pub fn new(operator: Operator, configured: Arc<Directory>, kept: Arc<Directory>, now: Time) -> Self {
-        let (confirmed, fallback_time) = (Arc::clone(&configured), now + FALLBACK_TIMEOUT);
+    pub fn new(operator: Operator, configured: Arc<Directory>, now: Time) -> Self {
         Self {
             operator,
+            confirmed: Arc::clone(&configured),
             configured,
-            kept,
-            confirmed,
-            fallback_time,
+            start_time: now,
             has_had_session: false,
             offer: Fetcher::default(),
             offered: None,
@@ -67,7 +66,7 @@ impl DirectoryTracker {
 
     /// Forgets the downloads, and returns the directory for new links.
     pub fn restart(&mut self, now: Time) -> Arc<Directory> {
-        *self = Self::new(self.operator, Arc::clone(&self.configured), Arc::clone(&self.kept), now);
+        *self = Self::new(self.operator, Arc::clone(&self.configured), now);
         Arc::clone(&self.confirmed)
     }
 
@@ -80,17 +79,15 @@ impl DirectoryTracker {
         self.offer.get_name().is_some() || self.confirmation.as_ref().is_some_and(|pending| pending.expected.is_some())
     }
 
-    /// Returns whether `link` lists no version at or after `fallback_time`. A retired frontend may still give it a session.
-    fn is_link_overdue(&self, now: Time, link: &OperatorLink) -> bool {
-        now >= self.fallback_time && link.get_newest_listed_number().is_none()
+    /// Returns whether `link` lists no version although it has run for `timeout`. A retired frontend may give it a session.
+    fn is_link_overdue(&self, now: Time, link: &OperatorLink, timeout: Duration) -> bool {
+        now >= self.start_time + timeout && link.get_newest_listed_number().is_none()
     }
 
-    /// Gives `link` the kept directory if it is overdue, and no pending confirmation can supply one that is as new.
-    pub fn check_fallback(&mut self, now: Time, link: &mut OperatorLink) {
-        let is_outdated = |pending: &Confirmation| pending.expected.is_some_and(|id| id.serial < self.kept.serial);
-        if self.is_link_overdue(now, link) && self.confirmation.as_deref().is_none_or(is_outdated) {
-            self.add_confirmed(Arc::clone(&self.kept), link);
-        }
+    /// Returns whether `link` may need the published directory: for other frontends or, if it `has_streams`, for endpoints.
+    pub fn needs_published(&self, now: Time, link: &OperatorLink, has_streams: bool) -> bool {
+        let newest_serial = link.find_newer_directory().unwrap_or(link.get_directory_serial());
+        self.is_link_overdue(now, link, MIRROR_DELAY) || has_streams && newest_serial > self.confirmed.serial
     }
 
     /// Takes the `directory` of a new configuration: for new links, and for the current ones if it is newer.
@@ -99,11 +96,8 @@ impl DirectoryTracker {
         self.add_confirmed(directory, link);
     }
 
-    /// Keeps `directory` if it is newer. It must be one that all clients get.
-    fn add_confirmed(&mut self, directory: Arc<Directory>, link: &mut OperatorLink) {
-        if directory.serial > self.kept.serial {
-            self.kept = Arc::clone(&directory);
-        }
+    /// Uses `directory` if it is newer. It must be one that all clients get.
+    pub fn add_confirmed(&mut self, directory: Arc<Directory>, link: &mut OperatorLink) {
         if directory.serial > self.confirmed.serial {
             if directory.serial >= link.get_directory_serial() {
                 link.set_directory(Arc::clone(&directory));
@@ -126,7 +120,8 @@ impl DirectoryTracker {
         let offered_name = link.find_newer_directory().map(ObjectName::Directory);
         self.offer.set_target(offered_name.zip(Some(Directory::MAX_SIZE)));
         self.has_had_session |= link.has_session();
-        let has_owner_failed = link.is_silent() || !self.has_had_session || self.is_link_overdue(now, link);
+        let has_owner_failed =
+            link.is_silent() || !self.has_had_session || self.is_link_overdue(now, link, OWNER_TIMEOUT);
         let expired = self.confirmation.take_if(|confirmation| {
             now >= confirmation.deadline || confirmation.source == self.operator && has_owner_failed
         });
@@ -165,15 +160,8 @@ impl DirectoryTracker {
         confirmation.map(|confirmation| &mut confirmation.fetcher)
     }
 
-    /// Stores the chunk `body`, and returns a directory that it has completed and that must be saved.
-    pub fn handle_chunk(
-        &mut self,
-        now: Now,
-        trust: &Trust,
-        link: &mut OperatorLink,
-        source_index: usize,
-        body: &[u8],
-    ) -> Option<Signed<Directory>> {
+    /// Stores the chunk `body`, and uses a directory that it completes.
+    pub fn handle_chunk(&mut self, now: Now, trust: &Trust, link: &mut OperatorLink, source_index: usize, body: &[u8]) {
         let operator = self.operator;
         let verify_directory = |bytes: &[u8]| {
             decode(bytes).ok().filter(|signed| trust.verify_directory(operator, signed, now.unix_seconds).is_ok())
@@ -185,22 +173,22 @@ impl DirectoryTracker {
         if let Some(signed) = offered {
             link.set_directory(self.offered.insert(signed.into()).get_unverified().clone().into());
         }
-        let Confirmation { fetcher, expected, .. } = self.confirmation.as_deref_mut()?;
+        let Some(Confirmation { fetcher, expected, .. }) = self.confirmation.as_deref_mut() else { return };
         fetcher.handle_chunk(source_index, body);
         let Some(expected) = *expected else {
-            let id = fetcher.accept_complete(|_, bytes| decode::<DirectoryId>(bytes).ok())?;
+            let Some(id) = fetcher.accept_complete(|_, bytes| decode::<DirectoryId>(bytes).ok()) else { return };
             self.confirmation = None;
             if id.serial > self.confirmed.serial {
                 // From its owner, so that the operator that names a directory cannot see which clients lack it.
                 self.start_confirmation(now.time, trust.link_profile(), operator, Some(id));
             }
-            return None;
+            return;
         };
-        let signed = fetcher
-            .accept_complete(|_, bytes| verify_directory(bytes).filter(|signed| signed.compute_id() == expected))?;
-        self.confirmation = None;
-        let is_new = expected.serial > self.kept.serial;
-        self.add_confirmed(signed.get_unverified().clone().into(), link);
-        is_new.then_some(signed)
+        let verify_expected =
+            |_, bytes: &[u8]| verify_directory(bytes).filter(|signed| signed.compute_id() == expected);
+        if let Some(signed) = fetcher.accept_complete(verify_expected) {
+            self.confirmation = None;
+            self.add_confirmed(signed.get_unverified().clone().into(), link);
+        }
     }
 }

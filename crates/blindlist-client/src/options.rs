@@ -22,7 +22,7 @@ pub struct ClientOptions {
     pub route: Option<u32>,
     /// Clients that get clones of one value share the memory of their prefilters.
     pub shared_filters: SharedFilters,
-    /// Where a [`Client`](crate::Client) keeps the prefilter and the operators' directories between runs. It holds only
+    /// Where a [`Client`](crate::Client) keeps the prefilter and the key statements between runs. It holds only
     /// public data, and may be deleted while no client uses it. Without one, every start needs a snapshot.
     pub state_directory: Option<PathBuf>,
     /// The `http(s)` URLs or directories from which a [`Client`](crate::Client) loads static prefilter files, in order of

@@ -62,7 +62,7 @@ pub enum ProtectionCause {
     PrefilterLoading,
     /// No source has delivered it. [`ClientStatus::download_fault`](crate::ClientStatus::download_fault) has the cause.
     DownloadFailed,
-    /// The program, a mirror or the daily byte budget has postponed its download.
+    /// The program, a mirror or the backoff has postponed its download.
     DownloadDeferred,
     /// The client runs [without links](crate::ClientOptions::disable_links), and its latest update has succeeded.
     LinksDisabled,

@@ -181,7 +181,14 @@ impl NodeFile {
             let name = format!("{}-directory.toml", secret.get_node().party.operator()?.other());
             Some(file.directory_file.as_ref()?.with_file_name(name))
         });
+        let [a, b] = ["a", "b"].map(|operator| {
+            let path = file.trust_file.with_file_name(format!("{operator}-directory.toml"));
+            (secret.get_node().role == blindlist_protocol::Role::Publisher && path.exists())
+                .then(|| read_toml(&path))
+                .transpose()
+        });
         let config = NodeConfig {
+            operator_directories: a?.zip(b?).map(Into::into),
             node: secret.get_node(),
             trust: read_toml(&file.trust_file)?,
             replication: file.replication_file.as_deref().map(read_toml).transpose()?,

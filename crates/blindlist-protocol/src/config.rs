@@ -95,6 +95,8 @@ pub struct NodeConfig {
     pub directory: Option<Signed<Directory>>,
     /// The other operator's directory, which frontends confirm to clients.
     pub peer_directory: Option<Signed<Directory>>,
+    /// The directories of operator A and of operator B, which publishers pass on to the mirrors.
+    pub operator_directories: Option<[Signed<Directory>; 2]>,
     /// At most one for each party. The node also receives them from its peers.
     #[serde(default)]
     pub key_statements: Vec<Signed<KeyStatement>>,

@@ -97,6 +97,7 @@ impl Deployment {
     pub fn get_node_config(&self, node: NodeId) -> NodeConfig {
         let operator = node.party.operator();
         NodeConfig {
+            operator_directories: None,
             node,
             trust: self.trust.clone(),
             replication: matches!(node.role, Role::Publisher | Role::Store).then(|| self.replication.clone()),

@@ -4,6 +4,7 @@
 //! | File | Contents | Kept |
 //! |---|---|---|
 //! | `filter.pointer` | The newest version, the snapshots and the longest deltas; at most 24 KiB | Replaced with each version |
+//! | `filter.directories` | [`PublishedDirectories`](crate::PublishedDirectories) | Replaced when they change |
 //! | `N-DIGEST.delta` | The changes that lead to version N, over 1 version or an aligned range of 4, 16, 64 or 256 | Two weeks |
 //! | `N-DIGEST.delta` with the digest of N's ID | If the lanes cannot carry N's delta, its signed manifest and that delta, written before N is proposed | Two weeks |
 //! | `N-DIGEST.index` | The shorter deltas within a merged one | Two weeks |

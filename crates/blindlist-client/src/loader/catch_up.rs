@@ -1,30 +1,25 @@
 //! Chooses the files that lead from a client's prefilter to the served version, and applies them in one pass.
 
 use std::cmp::Reverse;
-use std::time::Duration;
 
 use blindlist_protocol::{
-    DeltaEntry, FileId, FilterFile, FilterPointer, MAX_DELTA_SPAN, MAX_LIVE_VERSIONS, MIN_RESTORE_DISTANCE,
-    SnapshotEntry, VersionId,
+    DeltaEntry, FilterFile, FilterPointer, MAX_DELTA_SPAN, MAX_LIVE_VERSIONS, MIN_RESTORE_DISTANCE, SnapshotEntry,
+    VersionId,
 };
-use blindlist_runtime::{Now, Time};
+use blindlist_runtime::Now;
 use blindlist_table::PrefilterDelta;
 
+use super::backoff::SnapshotLimit;
 use super::download::Download;
+use super::plan::{Catalog, Holdings, Plan, is_file_overdue, plan_download};
 use crate::prefilter::{DownloadError, DownloadFault, VersionedFilter};
 
-/// How long sources may answer without a delta that their pointer names before a snapshot replaces it.
-const MISSING_DELTA_TIMEOUT: Duration = Duration::from_secs(600);
-/// Without links, a prefilter that is this much older than the pointer does not wait for [`MISSING_DELTA_TIMEOUT`].
+/// Without links, a prefilter that is this much older than the pointer does not wait for a missing delta.
 const MAX_FILTER_LAG_SECONDS: u64 = 86_400;
-/// The first of these retries asks for the deltas again, so that one corrupted transfer costs no snapshot.
-const MAX_IMMEDIATE_RETRY_COUNT: u8 = 2;
 /// Without a served version to compare it with, a pointer is old from this age.
 const MAX_POINTER_AGE_SECONDS: u64 = 3600;
 /// One step holds no further delta in memory beyond this many bytes, which keeps a client below 15 MB.
 const MAX_STEP_BYTES: u64 = 7 << 20;
-/// A snapshot, which can resume and needs no memory, replaces deltas above half its size and above this.
-const MIN_LARGE_ROUTE_BYTES: u64 = 1 << 20;
 
 /// What a client has and needs.
 pub(super) struct Need {
@@ -43,12 +38,20 @@ pub(super) struct Need {
     pub has_links: bool,
 }
 
+impl Need {
+    pub fn is_served(&self, filter: &VersionedFilter) -> bool {
+        self.served_number == Some(filter.get_number())
+            && self.served_id.is_none_or(|id| id.number < filter.get_number() || id == filter.version.id())
+    }
+}
+
 enum StepPlan {
     /// The source has nothing newer than this prefilter.
     Keep(VersionedFilter),
-    /// The start, the batch and, if a delta is overdue, the route from the snapshot.
-    Deltas(VersionedFilter, Vec<DeltaEntry>, Vec<DeltaEntry>),
-    Snapshot(SnapshotEntry),
+    /// The start and the batch.
+    Deltas(VersionedFilter, Vec<DeltaEntry>),
+    /// If it replaces deltas, with the batch that follows it.
+    Snapshot(SnapshotEntry, Option<Vec<DeltaEntry>>),
 }
 
 /// The result of one step.
@@ -71,26 +74,12 @@ pub(super) struct CatchUp {
     pub is_pointer_old: bool,
     /// A prefilter to which authentic deltas did not apply.
     damaged_version: Option<VersionId>,
-    /// Since when sources have answered without a needed delta.
-    pub missing_since: Option<Time>,
-    /// Whether the last of those answers was a damaged file, which each retry would charge to the budget.
-    has_invalid_file: bool,
-    /// The delta of which a source has last sent a damaged copy, or which it has lost. A route that avoids it is preferred.
-    pub failed_delta: Option<FileId>,
-    /// Whether the prefilter of the last step was beyond [`MAX_FILTER_LAG_SECONDS`].
-    is_filter_old: bool,
-    immediate_retry_count: u8,
 }
 
 impl CatchUp {
-    /// Keeps only the prefilter that has been reached, `missing_since` and `failed_delta`.
+    /// Keeps only the prefilter that has been reached.
     pub fn restart(&mut self) {
-        *self = Self {
-            newest: self.newest.take(),
-            missing_since: self.missing_since,
-            failed_delta: self.failed_delta,
-            ..Self::default()
-        };
+        *self = Self { newest: self.newest.take(), ..Self::default() };
     }
 
     /// Fetches one snapshot or one batch of deltas.
@@ -98,23 +87,19 @@ impl CatchUp {
         &mut self,
         download: &mut Download<'_>,
         need: &Need,
+        pointer: &FilterPointer,
+        snapshot_limit: &mut SnapshotLimit,
         now: Now,
     ) -> Result<StepOutcome, DownloadError> {
-        let pointer = self.pointer.take().map_or_else(|| download.fetch_pointer(now), Ok)?;
-        self.is_pointer_old = is_pointer_old(&pointer, need, now);
-        let filter_time =
-            need.filter.as_ref().filter(|_| !need.has_links).map(|filter| filter.version.manifest().issue_time);
-        self.is_filter_old =
-            filter_time.is_some_and(|time| pointer.get_issue_time().saturating_sub(time) > MAX_FILTER_LAG_SECONDS);
-        let target = select_target(&pointer, need, self.is_pointer_old);
-        let plan = self.plan_step(download, need, &pointer, target, now).and_then(|plan| {
-            if let Some(StepPlan::Deltas(_, batch, snapshot_route)) = &plan {
-                self.fetch_batch(download, batch, snapshot_route)?;
-                batch.last().map_or(Ok(()), |entry| download.verify_delta_receipts(&pointer, entry))?;
-            }
-            Ok(plan)
-        });
-        let filter = match plan.inspect_err(|error| self.record_failure(error, now))? {
+        self.is_pointer_old = is_pointer_old(pointer, need, now);
+        let target = select_target(pointer, need, self.is_pointer_old);
+        let plan = self.plan_step(download, need, pointer, target, *snapshot_limit)?;
+        // A source that lacks the deltas after a snapshot shows that before the snapshot is downloaded.
+        if let Some(StepPlan::Deltas(_, batch) | StepPlan::Snapshot(_, Some(batch))) = &plan {
+            download.fetch_deltas(batch.iter().map(|delta| (delta.get_name(), delta.file)).collect())?;
+            batch.last().map_or(Ok(()), |entry| download.verify_delta_receipts(pointer, entry))?;
+        }
+        let filter = match plan {
             Some(StepPlan::Keep(filter)) if need.served_number <= Some(filter.get_number()) => {
                 return Ok(StepOutcome::Complete(filter));
             }
@@ -125,45 +110,22 @@ impl CatchUp {
                 return Err(DownloadError::new(DownloadFault::Outdated, cause));
             }
             _ if need.is_listing_expected => {
-                self.pointer = Some(pointer);
+                self.pointer = Some(pointer.clone());
                 return Ok(StepOutcome::AwaitingListing);
             }
-            Some(StepPlan::Deltas(start, batch, _)) => apply_deltas(download, &start, &batch).inspect_err(|_| {
+            Some(StepPlan::Deltas(start, batch)) => apply_deltas(download, &start, &batch).inspect_err(|_| {
                 (self.newest, self.damaged_version) = (None, Some(start.version.id()));
             })?,
-            Some(StepPlan::Snapshot(entry)) => {
-                check_pointer_order(download, need, &pointer)?;
-                download.fetch_snapshot(&pointer, &entry).inspect_err(|error| {
-                    // The delta may have been repaired since.
-                    self.failed_delta.take_if(|_| error.is_answer());
-                })?
+            Some(StepPlan::Snapshot(entry, batch)) => {
+                check_pointer_order(download, need, pointer)?;
+                let filter = download.fetch_snapshot(pointer, &entry)?;
+                batch.inspect(|_| snapshot_limit.record_snapshot(download.round_start));
+                filter
             }
         };
         self.damaged_version.take_if(|id| *id == filter.version.id());
-        (self.newest, self.missing_since, self.immediate_retry_count) = (Some(filter.clone()), None, 0);
+        self.newest = Some(filter.clone());
         Ok(if filter.get_number() >= target { StepOutcome::Complete(filter) } else { StepOutcome::Advanced(filter) })
-    }
-
-    fn fetch_batch(
-        &mut self,
-        download: &mut Download<'_>,
-        batch: &[DeltaEntry],
-        snapshot_route: &[DeltaEntry],
-    ) -> Result<(), DownloadError> {
-        let result = download.fetch_deltas(batch.iter().map(|delta| (delta.get_name(), delta.file)).collect());
-        let failed = batch.iter().find(|delta| !download.progress.deltas.contains_key(&delta.file));
-        if let (Err(error), Some(failed)) = (&result, failed)
-            && error.is_answer()
-            && self.failed_delta != Some(failed.file)
-            && (error.fault == DownloadFault::Invalid || has_covering_delta(download, snapshot_route, failed))
-        {
-            self.failed_delta = Some(failed.file);
-        }
-        result
-    }
-
-    fn has_failed_delta(&self, route: &[DeltaEntry]) -> bool {
-        route.iter().any(|delta| Some(delta.file) == self.failed_delta)
     }
 
     /// Returns `None` if the files of `pointer` lead no closer to the version `target`.
@@ -173,7 +135,7 @@ impl CatchUp {
         need: &Need,
         pointer: &FilterPointer,
         target: u64,
-        now: Now,
+        snapshot_limit: SnapshotLimit,
     ) -> Result<Option<StepPlan>, DownloadError> {
         let is_lost = |filter: &VersionedFilter| {
             !need.has_links && filter.get_number() > pointer.version.number && !is_number_binding(download, filter)
@@ -186,87 +148,68 @@ impl CatchUp {
         let mut starts: Vec<_> = self.newest.iter().chain(&need.filter).collect();
         starts.retain(|start| Some(start.version.id()) != self.damaged_version);
         starts.sort_by_key(|start| Reverse(start.get_number()));
-        let is_overdue = self.is_delta_overdue(now);
-        download.progress.is_replacing_delta = self.missing_since.is_some() && self.has_invalid_file;
-        let snapshot = select_snapshot(download, pointer, target);
-        let mut numbers: Vec<_> = starts.iter().flat_map(|start| [start.get_number(), target]).collect();
-        numbers.extend(snapshot.filter(|_| is_overdue).map(|snapshot| snapshot.version.number));
-        let deltas = pointer.list_deltas(&numbers, |name, file| match download.fetch_index(name, file) {
-            Err(error) if is_overdue && error.is_answer() => Ok(Vec::new()),
-            result => result,
-        })?;
+        let is_urgent = !need.has_links
+            && need.filter.as_ref().is_some_and(|filter| {
+                pointer.get_issue_time().saturating_sub(filter.version.manifest().issue_time) > MAX_FILTER_LAG_SECONDS
+            });
+        let snapshots = list_snapshots(download, pointer, target);
+        let numbers = Vec::from_iter(starts.iter().flat_map(|start| [start.get_number(), target]));
+        let deltas = list_deltas(download, pointer, &numbers, &snapshots, is_urgent)?;
         let is_of_other_history = |id: VersionId| {
             let mut named = deltas.iter().flat_map(|delta| [delta.parent, delta.version]).chain([pointer.version]);
             named.any(|other| other.number == id.number && other != id.into())
         };
-        let Some(snapshot) = snapshot.filter(|_| !need.served_id.is_some_and(is_of_other_history)) else {
+        if need.served_id.is_some_and(is_of_other_history) {
             return Ok(None);
-        };
+        }
         starts.retain(|start| !is_of_other_history(start.version.id()));
         // A publisher that has missed versions has no file that leads to them.
         let end_number = deltas.iter().map(|delta| delta.version.number).filter(|&number| number <= target).max();
-        let find_route = |start| DeltaEntry::find_route(&deltas, start, end_number.unwrap_or(target));
-        let routes = starts.iter().filter_map(|&start| Some((start.clone(), find_route(start.version.id().into())?)));
-        let Some((start, route)) = routes.min_by_key(|(_, route)| self.has_failed_delta(route)) else {
-            let is_new = starts.iter().all(|start| snapshot.version != start.version.id().into());
-            // Its download would leave no budget for the snapshot that the served version needs.
-            let is_useless = need.held_number.zip(need.served_number).is_some_and(|(held_number, served_number)| {
-                target < held_number || served_number.saturating_sub(target) >= MIN_RESTORE_DISTANCE
-            });
-            return Ok((is_new && !is_useless).then_some(StepPlan::Snapshot(snapshot)));
-        };
-        let replaced = route.iter().filter(|delta| delta.version.number <= snapshot.version.number);
-        let replaced_size = replaced.map(|delta| delta.file.size).sum::<u64>();
-        let is_large = replaced_size > (snapshot.file.size / 2).max(MIN_LARGE_ROUTE_BYTES)
-            // Another failure would leave no budget for the snapshot.
-            || download.progress.is_replacing_delta && !download.budget.allows_snapshot(snapshot.file.size + replaced_size);
-        // The merged deltas after an older snapshot may skip the failed one.
-        let snapshot_route = find_route(snapshot.version).filter(|_| is_overdue);
-        let is_bypass =
-            self.has_failed_delta(&route) && snapshot_route.as_ref().is_some_and(|route| !self.has_failed_delta(route));
-        let is_useful = is_bypass || start.get_number() < snapshot.version.number && (is_overdue || is_large);
-        Ok(Some(match route[..] {
-            [] => StepPlan::Keep(start),
-            _ if is_useful && download.allows_snapshot(snapshot.file.size) => StepPlan::Snapshot(snapshot),
-            _ => StepPlan::Deltas(start, take_batch(route), snapshot_route.unwrap_or_default()),
-        }))
-    }
-
-    fn is_delta_overdue(&self, now: Now) -> bool {
-        self.missing_since.is_some_and(|time| {
-            now.time - time >= MISSING_DELTA_TIMEOUT || self.immediate_retry_count == MAX_IMMEDIATE_RETRY_COUNT
+        let catalog = Catalog { snapshots: &snapshots, deltas: &deltas, end_number: end_number.unwrap_or(target) };
+        let (versions, now) =
+            (Vec::from_iter(starts.iter().map(|start| start.version.id().into())), download.round_start);
+        let held =
+            Holdings { versions: &versions, has_recent_snapshot: snapshot_limit.is_reached(now.time), is_urgent };
+        // The served version would need another snapshot.
+        let is_useless = need.held_number.zip(need.served_number).is_some_and(|(held_number, served_number)| {
+            target < held_number || served_number.saturating_sub(target) >= MIN_RESTORE_DISTANCE
+        });
+        Ok(match plan_download(&catalog, &held, download.backoff, now.time) {
+            Plan::Deltas(version, route) => {
+                let start = starts.into_iter().find(|start| version == start.version.id().into()).cloned();
+                start.map(|start| {
+                    if route.is_empty() { StepPlan::Keep(start) } else { StepPlan::Deltas(start, take_batch(route)) }
+                })
+            }
+            Plan::FirstSnapshot(entry) => (!is_useless).then_some(StepPlan::Snapshot(entry, None)),
+            Plan::ReplacingSnapshot(entry, route) => Some(StepPlan::Snapshot(entry, Some(take_batch(route)))),
+            Plan::Wait(error) => return Err(error),
+            Plan::Unavailable => None,
         })
-    }
-
-    /// Returns whether to try all sources again at once, after each has failed. The last such attempt takes a snapshot.
-    ///
-    /// The process may never last for [`MISSING_DELTA_TIMEOUT`], and a stored start of it could identify the device.
-    pub fn take_immediate_retry(&mut self) -> bool {
-        let is_due = self.is_filter_old
-            && self.missing_since.is_some()
-            && self.immediate_retry_count < MAX_IMMEDIATE_RETRY_COUNT;
-        self.immediate_retry_count += u8::from(is_due);
-        is_due
-    }
-
-    fn record_failure(&mut self, error: &DownloadError, now: Now) {
-        if error.is_answer() {
-            self.missing_since.get_or_insert(now.time);
-            self.has_invalid_file = error.fault == DownloadFault::Invalid;
-        }
     }
 }
 
-/// Returns whether the source has a merged delta of `route` that covers `missing`.
-///
-/// The publisher writes no such delta before `missing`, so that source has lost `missing`, and does not merely lag.
-fn has_covering_delta(download: &mut Download<'_>, route: &[DeltaEntry], missing: &DeltaEntry) -> bool {
-    let is_covering = |delta: &&DeltaEntry| {
-        delta.file != missing.file
-            && delta.parent.number <= missing.parent.number
-            && missing.version.number <= delta.version.number
-    };
-    route.iter().find(is_covering).is_some_and(|delta| download.has_file(&delta.get_name(), delta.file))
+/// Returns the deltas of the routes from or to the versions `numbers`, and those of other routes that the planner may take.
+fn list_deltas(
+    download: &mut Download<'_>,
+    pointer: &FilterPointer,
+    numbers: &[u64],
+    snapshots: &[(SnapshotEntry, u64)],
+    is_urgent: bool,
+) -> Result<Vec<DeltaEntry>, DownloadError> {
+    pointer.list_deltas(numbers, |name, file| match download.fetch_index::<Vec<DeltaEntry>>(name, file) {
+        Err(_) if is_file_overdue(download.backoff, file, is_urgent, download.round_start.time) => Ok(Vec::new()),
+        result => result,
+    })?;
+    let has_failed = |delta: &DeltaEntry| download.backoff.get_file(delta.file).is_some();
+    let failed_ranges = pointer.ranges.iter().map(|range| range.delta).filter(has_failed);
+    let snapshot_numbers = snapshots.iter().map(|(entry, _)| entry.version.number);
+    let other_numbers = failed_ranges.map(|delta| delta.parent.number + 1).chain(snapshot_numbers);
+    let numbers = Vec::from_iter(other_numbers.chain(numbers.iter().copied()));
+    pointer.list_deltas(&numbers, |name, file| match download.fetch_index(name, file) {
+        Err(error) if error.is_answer() => Ok(Vec::new()),
+        result => result,
+    })
 }
 
 /// Fails if a snapshot of `pointer` would take a client without links back to a history that a restore has abandoned.
@@ -315,17 +258,14 @@ fn take_batch(mut route: Vec<DeltaEntry>) -> Vec<DeltaEntry> {
     route
 }
 
-/// Returns the snapshot that the client has begun, or else the newest that is not past the version `target`.
-fn select_snapshot(download: &Download<'_>, pointer: &FilterPointer, target: u64) -> Option<SnapshotEntry> {
-    let is_begun = |entry: &&SnapshotEntry| {
-        download.partial.as_ref().is_some_and(|partial| partial.file == entry.file)
-            || download.shared.store.has_partial_snapshot(entry.file)
+/// Returns the snapshots that are not past the version `target`, or else the oldest, each with its stored bytes.
+fn list_snapshots(download: &Download<'_>, pointer: &FilterPointer, target: u64) -> Vec<(SnapshotEntry, u64)> {
+    let count = pointer.snapshots.iter().filter(|entry| entry.version.number <= target).count().max(1);
+    let get_stored_bytes = |file| match download.partials.get(&file) {
+        Some(partial) => partial.verified_bytes,
+        None => download.shared.store.get_partial_size(file),
     };
-    let is_candidate = |entry: &&SnapshotEntry| {
-        entry.version.number <= target && !download.progress.rejected_snapshots.contains(&entry.chunks)
-    };
-    let mut candidates = pointer.snapshots.iter().filter(is_candidate);
-    candidates.clone().find(is_begun).or(candidates.next_back()).or(pointer.snapshots.first()).copied()
+    pointer.snapshots.iter().take(count).map(|entry| (*entry, get_stored_bytes(entry.file))).collect()
 }
 
 /// Returns the prefilter after the fetched `batch`, which is not empty.

@@ -1,6 +1,6 @@
 //! Transfers of static files from one source. Nothing leaves this module before it has matched the signed pointer.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::io::{Read, Seek, SeekFrom, Write};
 use std::ops::Range;
 
@@ -8,9 +8,10 @@ use blindlist_protocol::{Delegated, FileId, FilterPointer, Party, SnapshotChunks
 use blindlist_runtime::Now;
 use serde::de::DeserializeOwned;
 
+use super::backoff::{BackoffTable, Transfer};
 use crate::prefilter::{
-    DownloadBudget, DownloadError, DownloadFault, FetchRequest, Fetcher, FilterContents, ResponseReader, Snapshot,
-    SnapshotOutput, VersionedFilter,
+    DownloadError, DownloadFault, FetchRequest, Fetcher, FilterContents, ResponseReader, Snapshot, SnapshotOutput,
+    VersionedFilter,
 };
 use crate::shared::Shared;
 
@@ -30,23 +31,16 @@ pub(super) struct Progress {
     indices: FileCache,
     /// After a stall the link may be too slow for parallel requests.
     has_stalled: bool,
-    /// Whether the last request for the snapshot cost bytes but yielded no chunk, so that the next asks for only one.
-    is_probing: bool,
-    /// The locations whose last range request was answered with the whole file.
-    sources_without_ranges: BTreeSet<String>,
-    /// The locations at which a request for a snapshot has cost bytes and failed.
-    failed_sources: BTreeSet<String>,
-    /// Whether the planned snapshot replaces a damaged delta.
-    pub is_replacing_delta: bool,
-    /// The chunk lists whose manifest did not verify, so that another snapshot is preferred.
-    pub rejected_snapshots: BTreeSet<FileId>,
 }
+
+/// The snapshot that is being downloaded, and the most advanced other one, until any is complete.
+pub(super) type PartialSnapshots = BTreeMap<FileId, PartialSnapshot>;
 
 /// A snapshot whose first chunks have been verified.
 pub(super) struct PartialSnapshot {
-    pub file: FileId,
     output: Box<dyn SnapshotOutput>,
-    pub chunk_count: usize,
+    chunk_count: usize,
+    pub verified_bytes: u64,
 }
 
 impl PartialSnapshot {
@@ -58,7 +52,7 @@ impl PartialSnapshot {
             output.read_exact(&mut bytes).is_ok() && FileId::compute(&bytes) == **chunk
         };
         let chunk_count = chunks.iter().take_while(is_stored).count();
-        Self { file, output, chunk_count }
+        Self { output, chunk_count, verified_bytes: chunks[..chunk_count].iter().map(|chunk| chunk.size).sum() }
     }
 }
 
@@ -67,9 +61,11 @@ pub(super) struct Download<'a> {
     pub shared: &'a Shared,
     pub fetcher: &'a dyn Fetcher,
     pub location: &'a str,
-    pub budget: &'a mut DownloadBudget,
+    pub backoff: &'a mut BackoffTable,
+    /// When the round of attempts began.
+    pub round_start: Now,
     pub progress: &'a mut Progress,
-    pub partial: &'a mut Option<PartialSnapshot>,
+    pub partials: &'a mut PartialSnapshots,
     pub is_cancelled: &'a dyn Fn() -> bool,
 }
 
@@ -87,7 +83,6 @@ impl Download<'_> {
         }
         let pointer = signed.verify_pointer(&self.shared.trust, now.unix_seconds);
         let pointer = pointer.map_err(|error| reader.create_error(DownloadFault::Invalid, error))?;
-        self.budget.refill_bytes(now.unix_seconds, pointer.snapshots.last().map_or(0, |entry| entry.file.size));
         Ok(pointer.clone())
     }
 
@@ -98,14 +93,6 @@ impl Download<'_> {
         }
         self.fetch_files(vec![(name, file)], |progress| &mut progress.indices)?;
         decode(&self.progress.indices[&file]).map_err(DownloadError::new_invalid)
-    }
-
-    /// Returns whether the source sends the first byte of `file`, which is not verified.
-    pub fn has_file(&mut self, name: &str, file: FileId) -> bool {
-        let reader = self.start_request(name, file.size, Some(0..1));
-        let result = reader.read_bytes(1, self.is_cancelled);
-        self.budget.charge_bytes(reader.get_received_size());
-        result.is_ok_and(|bytes| !bytes.is_empty())
     }
 
     /// Makes `progress.deltas` hold exactly `files`.
@@ -120,9 +107,7 @@ impl Download<'_> {
         get_cache: fn(&mut Progress) -> &mut FileCache,
     ) -> Result<(), DownloadError> {
         files.retain(|(_, file)| !get_cache(self.progress).contains_key(file));
-        if !files.is_empty() && !self.budget.allows_deltas() {
-            return Err(self.create_budget_error());
-        }
+        files.iter().try_for_each(|(_, file)| self.check_backoff(*file))?;
         let (mut files, mut running, mut result) = (files.into_iter(), VecDeque::new(), Ok(()));
         let max_count = if self.progress.has_stalled { 1 } else { MAX_PARALLEL_REQUESTS };
         loop {
@@ -132,11 +117,14 @@ impl Download<'_> {
             let Some((file, reader)) = running.pop_front() else { return result };
             // Only one response may wait for the stall timeout.
             let has_stalled = result.as_ref().is_err_and(|error: &DownloadError| error.fault == DownloadFault::Stalled);
-            match (!has_stalled || reader.has_ended()).then(|| self.read_verified_bytes(&reader, file)).transpose() {
-                Ok(Some(contents)) => drop(get_cache(self.progress).insert(file, contents)),
-                Ok(None) => self.budget.charge_bytes(reader.get_received_size()),
+            let contents = match result.clone() {
+                Err(error) if has_stalled && !reader.has_ended() => Err(error),
+                _ => self.read_verified_bytes(&reader, file),
+            };
+            match contents {
+                Ok(contents) => drop(get_cache(self.progress).insert(file, contents)),
                 Err(error) => {
-                    self.budget.charge_bytes(reader.get_received_size());
+                    self.record_failure(file, &error, reader.get_received_size());
                     self.progress.has_stalled |= error.fault == DownloadFault::Stalled;
                     result = if error.fault == DownloadFault::Stalled { Err(error) } else { result.and(Err(error)) };
                 }
@@ -151,88 +139,94 @@ impl Download<'_> {
         entry: &SnapshotEntry,
     ) -> Result<VersionedFilter, DownloadError> {
         let SnapshotChunks { version, chunks } = self.fetch_index(entry.get_chunks_name(), entry.chunks)?;
-        // The manifest is verified first, so that a snapshot that cannot be accepted costs no budget.
-        self.verify_receipts(pointer, &version, entry.version).inspect_err(|error| {
-            self.progress.rejected_snapshots.extend((error.fault == DownloadFault::Invalid).then_some(entry.chunks));
-        })?;
-        let mut download_result = None;
-        let filter = VersionedFilter::verify(&self.shared.trust, version, |version| {
-            let snapshot = self.fetch_missing_chunks(entry, &chunks);
-            download_result = Some(snapshot.as_ref().map(drop).map_err(DownloadError::clone));
-            FilterContents::open(version, snapshot.ok()?, &[])
+        // The manifest is verified first, so that a snapshot that cannot be accepted is not downloaded.
+        let mut download_error = None;
+        let result = self.verify_receipts(pointer, &version, entry.version).and_then(|()| {
+            VersionedFilter::verify(&self.shared.trust, version, |version| {
+                let snapshot = self.fetch_missing_chunks(entry, &chunks);
+                FilterContents::open(version, snapshot.map_err(|error| download_error = Some(error)).ok()?, &[])
+            })
         });
-        match download_result {
-            None => _ = self.progress.rejected_snapshots.insert(entry.chunks),
-            Some(result) => result?,
-        }
-        filter.inspect(|_| self.budget.record_verified_snapshot(entry.file.size))
+        download_error.map_or(Ok(()), Err)?;
+        result.inspect_err(|error| self.record_failure(entry.chunks, error, 0))
     }
 
     fn fetch_missing_chunks(&mut self, entry: &SnapshotEntry, chunks: &[FileId]) -> Result<Snapshot, DownloadError> {
-        let partial = self.partial.take().filter(|partial| partial.file == entry.file);
+        let partial = self.partials.remove(&entry.file);
+        let largest = std::mem::take(self.partials).into_iter().max_by_key(|(_, other)| other.verified_bytes);
+        self.partials.extend(largest);
         let mut partial = partial.unwrap_or_else(|| PartialSnapshot::open(self.shared, entry.file, chunks));
-        while partial.chunk_count < chunks.len() {
-            if let Err(error) = self.fetch_chunks(entry, chunks, &mut partial) {
-                *self.partial = Some(partial);
-                return Err(error);
-            }
+        // A source that has sent a damaged chunk is asked for only that one, so that no response is abandoned again.
+        let is_probing = self.backoff.get_file(entry.file).is_some_and(|backoff| backoff.last_error.is_answer());
+        let (stored_bytes, mut received_bytes) = (partial.verified_bytes, 0);
+        let result =
+            [is_probing.then_some(partial.chunk_count + 1), Some(chunks.len())].into_iter().flatten().try_for_each(
+                |end| self.fetch_chunks(entry, &chunks[..end.min(chunks.len())], &mut partial, &mut received_bytes),
+            );
+        if let Err(error) = result {
+            let transfer = Transfer { received_bytes, verified_bytes: partial.verified_bytes - stored_bytes };
+            self.record_transfer(entry.file, &error, transfer);
+            self.partials.insert(entry.file, partial);
+            return Err(error);
         }
-        Ok(partial.output.finish_snapshot(entry.file.size))
+        // If the client needs this file again, as on a disk that damages it, this download was in vain too.
+        let error = DownloadError::new(DownloadFault::BudgetExhausted, "the snapshot has been downloaded repeatedly");
+        self.record_failure(entry.file, &error, received_bytes);
+        let snapshot = partial.output.finish_snapshot(entry.file.size);
+        self.partials.clear();
+        self.shared.store.remove_partial_snapshots();
+        Ok(snapshot)
     }
 
+    /// Requests those of `chunks`, the first of `entry`, that `partial` lacks. Adds what that costs to `received_bytes`.
     fn fetch_chunks(
-        &mut self,
+        &self,
         entry: &SnapshotEntry,
         chunks: &[FileId],
         partial: &mut PartialSnapshot,
+        received_bytes: &mut u64,
     ) -> Result<(), DownloadError> {
-        let (stored, missing) = chunks.split_at(partial.chunk_count);
-        let requested = if self.progress.is_probing { &missing[..1] } else { missing };
-        let [offset, requested_size] = [stored, requested].map(|chunks| chunks.iter().map(|chunk| chunk.size).sum());
-        let size = entry.file.size;
-        let lacks_ranges = self.progress.sources_without_ranges.contains(self.location);
-        let remaining_size = if lacks_ranges { size } else { size.saturating_sub(offset) };
-        let may_complete = offset > 0 && !self.progress.failed_sources.contains(self.location);
-        if !(self.allows_snapshot(remaining_size) || may_complete && self.budget.allows_completion(remaining_size)) {
-            return Err(self.create_budget_error());
+        let (requested, offset, size) = (&chunks[partial.chunk_count..], partial.verified_bytes, entry.file.size);
+        let requested_size: u64 = requested.iter().map(|chunk| chunk.size).sum();
+        if requested.is_empty() {
+            return Ok(());
         }
         partial.output.seek(SeekFrom::Start(offset)).map_err(DownloadError::new_invalid)?;
         let range = (requested_size < size).then_some(offset..offset + requested_size);
         let reader = self.start_request(&entry.get_name(), size, range);
         let result = requested.iter().try_for_each(|&chunk| {
             partial.output.write_all(&self.read_verified_bytes(&reader, chunk)?).map_err(DownloadError::new_invalid)?;
-            partial.chunk_count += 1;
+            (partial.chunk_count, partial.verified_bytes) =
+                (partial.chunk_count + 1, partial.verified_bytes + chunk.size);
             Ok::<_, DownloadError>(())
         });
-        let is_range_ignored = requested_size < size && reader.is_whole_file();
-        self.progress.sources_without_ranges.remove(self.location);
-        self.progress.sources_without_ranges.extend(is_range_ignored.then(|| self.location.to_owned()));
-        if result.is_err() && reader.get_received_size() > 0 {
-            self.progress.failed_sources.insert(self.location.to_owned());
-        }
-        self.progress.is_probing =
-            partial.chunk_count == stored.len() && reader.get_received_size() > 0 && !is_range_ignored;
         let (received_size, response_size) =
             (reader.get_received_size(), if reader.is_whole_file() { size } else { requested_size });
         let is_abandoned =
             result.as_ref().is_err_and(|error| error.fault == DownloadFault::Invalid) && !reader.has_ended();
-        self.budget.charge_bytes(if is_abandoned {
-            response_size.min(received_size + MAX_WINDOW_SIZE)
-        } else {
-            received_size
-        });
+        *received_bytes +=
+            if is_abandoned { response_size.min(received_size + MAX_WINDOW_SIZE) } else { received_size };
         result
     }
 
-    /// Returns whether the budget has room for `remaining_size` bytes of the planned snapshot.
-    pub fn allows_snapshot(&self, remaining_size: u64) -> bool {
-        self.budget.allows_snapshot(remaining_size)
-            || self.progress.is_replacing_delta && self.budget.allows_replacement(remaining_size)
+    /// Fails with the last error of `file` while it must not be requested.
+    pub fn check_backoff(&self, file: FileId) -> Result<(), DownloadError> {
+        self.backoff.check_file(file, self.round_start.time).map_err(DownloadError::clone)
+    }
+
+    /// Records that `received_bytes` of `file` were of no use.
+    pub fn record_failure(&mut self, file: FileId, error: &DownloadError, received_bytes: u64) {
+        self.record_transfer(file, error, Transfer { received_bytes, verified_bytes: 0 });
+    }
+
+    fn record_transfer(&mut self, file: FileId, error: &DownloadError, transfer: Transfer) {
+        if !(self.is_cancelled)() {
+            self.backoff.record_failure(file, error, transfer, self.round_start);
+        }
     }
 
     pub fn start_request(&self, name: &str, max_size: u64, range: Option<Range<u64>>) -> ResponseReader {
-        let url = format!("{}/{name}", self.location.trim_end_matches('/'));
-        ResponseReader::start(self.fetcher, FetchRequest { url, range, max_size })
+        start_request(self.fetcher, self.location, name, max_size, range)
     }
 
     fn read_verified_bytes(&self, reader: &ResponseReader, expected: FileId) -> Result<Vec<u8>, DownloadError> {
@@ -245,9 +239,15 @@ impl Download<'_> {
             }
         }
     }
+}
 
-    fn create_budget_error(&self) -> DownloadError {
-        let cause = format!("snapshots and failed downloads have used {} bytes", self.budget.get_used_bytes());
-        DownloadError::new(DownloadFault::BudgetExhausted, cause)
-    }
+pub(super) fn start_request(
+    fetcher: &dyn Fetcher,
+    location: &str,
+    name: &str,
+    max_size: u64,
+    range: Option<Range<u64>>,
+) -> ResponseReader {
+    let url = format!("{}/{name}", location.trim_end_matches('/'));
+    ResponseReader::start(fetcher, FetchRequest { url, range, max_size })
 }

@@ -8,20 +8,24 @@
 //! | `Retry-After` | Leaves that source alone for one to two times the value, of which an hour counts |
 //! | An interrupted or corrupt snapshot | Resumes at the first unverified chunk: at any source, on a new network or after a restart |
 //! | No prefilter, a damaged one, or one that no delta follows | Fetches a snapshot |
-//! | A named delta is missing or invalid for ten minutes, or the deltas exceed half a snapshot | Fetches a newer snapshot or an older one whose merged deltas skip it. For a missing delta, the source must have the merged one |
-//! | Without links, such a delta follows a prefilter that is a day behind the pointer | Tries all sources once more at once, and then fetches that snapshot |
+//! | A file fails | Tries it once more, and then the cheapest route without it. The file waits for the next round, and for a second per KiB that its failures have wasted |
+//! | A named delta is missing or invalid for ten minutes, or the deltas cost more than half a snapshot | Fetches a snapshot whose route avoids it, at most once a day. Without links, a prefilter that is a day behind does not wait for the ten minutes |
 //! | The pointer lacks a served version whose delta exceeds the lane, after half the freshness bound | Fetches the delta that the publisher wrote before it proposed that version |
 //! | A change of network | Cancels the download, forgets its connections, backoff and unapplied deltas, and continues |
 //! | A pointer that is more than eight versions behind the operators or, without them, an hour old | Advances only to a multiple of 256, so that a mirror cannot leave one device at a version of its own, and tries the next source |
 //! | Without links, a source has nothing newer | Tries the next source. If all pointers are old, the update fails and is retried |
-//! | Snapshots and failed downloads reach two snapshots' bytes | Waits. The budget refills by half a snapshot a day, and failed downloads stay charged after a restart. Deltas and the snapshot that replaces a damaged one may overdraw it by an eighth, and the rest of a snapshot at a source that has not failed by a sixteenth |
+//! | An operator lists no version, or a stream's frontend has unknown endpoints | Fetches the published directories |
 
+mod backoff;
 mod catch_up;
+mod directories;
 mod download;
+mod plan;
 mod probe;
 mod receipts;
 mod staged_delta;
 
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
@@ -29,12 +33,12 @@ use std::time::Duration;
 use blindlist_protocol::FilterPointer;
 use blindlist_runtime::{Now, Random, Time, lock};
 
+use self::backoff::{BackoffTable, SnapshotLimit};
 use self::catch_up::{CatchUp, Need, StepOutcome};
-use self::download::{Download, PartialSnapshot, Progress};
+use self::directories::DirectoryPoll;
+use self::download::{Download, PartialSnapshots, Progress};
 use crate::Checker;
-use crate::prefilter::{
-    ClockSkew, DownloadBudget, DownloadError, DownloadFault, Fetcher, VerifiedFilterFile, VersionedFilter,
-};
+use crate::prefilter::{ClockSkew, DownloadError, DownloadFault, Fetcher, VerifiedFilterFile, VersionedFilter};
 use crate::shared::Shared;
 
 const MIN_RETRY_INTERVAL: Duration = Duration::from_millis(250);
@@ -84,10 +88,22 @@ struct Source {
     location: String,
     /// The end of its `Retry-After`.
     available_time: Time,
+    backoff: BackoffTable,
+}
+
+fn sum_verified_bytes(partials: &PartialSnapshots) -> u64 {
+    partials.values().map(|partial| partial.verified_bytes).sum()
 }
 
 fn create_sources(locations: &[String]) -> Vec<Source> {
-    locations.iter().map(|location| Source { location: location.clone(), available_time: Time(0) }).collect()
+    locations
+        .iter()
+        .map(|location| Source {
+            location: location.clone(),
+            available_time: Time(0),
+            backoff: BackoffTable::new(location),
+        })
+        .collect()
 }
 
 /// Brings a client's prefilter up to date when its lane cannot: by deltas, and by a snapshot as the last resort.
@@ -102,15 +118,15 @@ pub struct FilterLoader {
     pub(crate) is_interrupted: Arc<AtomicBool>,
     /// Without links the loader follows the pointer once for each `is_interrupted`, and replaces the prefilter itself.
     pub(crate) has_links: bool,
+    snapshot_limit: SnapshotLimit,
+    directory_poll: DirectoryPoll,
     /// `None` until it has been read from the store.
-    budget: Option<DownloadBudget>,
-    /// Likewise.
     clock_skew: Option<ClockSkew>,
     /// Whether the last step of a client without links completed with a prefilter that is known to be behind.
     is_outdated: bool,
     catch_up: CatchUp,
     progress: Progress,
-    partial: Option<PartialSnapshot>,
+    partials: PartialSnapshots,
     /// The client's prefilter version when the backoff began.
     filter_number: Option<u64>,
     retry_time: Time,
@@ -130,12 +146,13 @@ impl FilterLoader {
             random,
             is_interrupted: Arc::default(),
             has_links: true,
-            budget: None,
+            snapshot_limit: SnapshotLimit::default(),
+            directory_poll: DirectoryPoll::default(),
             clock_skew: None,
             is_outdated: false,
             catch_up: CatchUp::default(),
             progress: Progress::default(),
-            partial: None,
+            partials: PartialSnapshots::new(),
             filter_number: None,
             retry_time: Time(0),
             retry_interval: MIN_RETRY_INTERVAL,
@@ -160,18 +177,8 @@ impl FilterLoader {
     ) -> Time {
         let shared = checker.get_shared();
         loop {
-            if self.is_interrupted.swap(false, Ordering::Relaxed) {
-                if self.has_links {
-                    self.forget_network()
-                } else {
-                    self.restart_catch_up()
-                }
-                self.adopt_sources(shared);
-                self.poll_time = Time(0);
-            }
-            if !self.has_links && shared.has_network_change.swap(false, Ordering::Relaxed) {
-                self.forget_network();
-            }
+            self.handle_interruption(shared);
+            let directory_time = self.update_directories(shared, &read_clock);
             let now = read_clock();
             let listing_deadline = *self.listing_deadline.get_or_insert(now.time + LISTING_TIMEOUT);
             let (mut need, is_needed) = self.read_need(checker, now);
@@ -184,16 +191,16 @@ impl FilterLoader {
                 if !lock(&shared.view).is_filter_updating()
                     && self.catch_up.newest.as_ref().map(VersionedFilter::get_number) <= filter_number
                 {
-                    (self.catch_up, self.progress, self.partial) = Default::default();
+                    (self.catch_up, self.progress, self.partials) = Default::default();
                 }
                 shared.set_faults(|faults| faults.download = None);
-                return now.time + poll_interval;
+                return directory_time.min(now.time + poll_interval);
             }
             if need.is_listing_expected && self.catch_up.pointer.is_some() {
-                return listing_deadline;
+                return directory_time.min(listing_deadline);
             }
             if now.time < self.retry_time {
-                return self.retry_time;
+                return directory_time.min(self.retry_time);
             }
             delay_download();
             let result = self.try_sources(shared, &need, &read_clock);
@@ -226,9 +233,25 @@ impl FilterLoader {
                     self.poll_time = if self.has_links { now.time + self.add_jitter(poll_interval) } else { Time::MAX };
                     self.schedule_retry(now.time + INSTALL_TIME);
                 }
-                Err(_) if has_left_network(shared, &self.is_interrupted) || self.catch_up.take_immediate_retry() => {}
+                Err(_) if has_left_network(shared, &self.is_interrupted) => {}
                 Err(error) => self.record_failure(checker, now, &error),
             }
+        }
+    }
+
+    /// Starts again after a change of network or of the sources, or for an update without links.
+    fn handle_interruption(&mut self, shared: &Shared) {
+        if self.is_interrupted.swap(false, Ordering::Relaxed) {
+            if self.has_links {
+                self.forget_network()
+            } else {
+                self.restart_catch_up()
+            }
+            self.adopt_sources(shared);
+            self.poll_time = Time(0);
+        }
+        if !self.has_links && shared.has_network_change.swap(false, Ordering::Relaxed) {
+            self.forget_network();
         }
     }
 
@@ -317,47 +340,49 @@ impl FilterLoader {
         read_clock: &dyn Fn() -> Now,
     ) -> Result<StepOutcome, DownloadError> {
         self.is_outdated = false;
-        let is_served = |filter: &&VersionedFilter| {
-            need.served_number == Some(filter.get_number())
-                && need.served_id.is_none_or(|id| id.number < filter.get_number() || id == filter.version.id())
-        };
-        if let Some(filter) = self.catch_up.newest.as_ref().filter(is_served) {
+        if let Some(filter) = self.catch_up.newest.as_ref().filter(|filter| need.is_served(filter)) {
             return Ok(StepOutcome::Complete(filter.clone()));
         }
-        let (is_interrupted, mut first_error) = (Arc::clone(&self.is_interrupted), None);
+        let is_interrupted = Arc::clone(&self.is_interrupted);
         let (mut old_filters, mut are_all_old, mut min_age_seconds) = (Vec::new(), true, u64::MAX);
         let kept_id = need.filter.as_ref().filter(|_| !need.has_links).map(|filter| filter.version.id());
         let is_cancelled = || shared.is_stopped() || has_left_network(shared, &is_interrupted);
-        for index in 0..self.sources.len() {
-            if read_clock().time < self.sources[index].available_time || is_cancelled() {
+        let (round_start, mut errors) = (read_clock(), BTreeMap::new());
+        // A source returns to the queue, with its pointer, when a file has failed and another route may remain.
+        let mut queue = VecDeque::from_iter((0..self.sources.len()).map(|index| (index, None)));
+        while let Some((index, pointer)) = queue.pop_front() {
+            let source = &mut self.sources[index];
+            if read_clock().time < source.available_time || is_cancelled() {
                 continue;
             }
-            let budget = self.budget.get_or_insert_with(|| shared.store.load_budget().unwrap_or_default());
-            let (used_bytes, chunk_count) =
-                (budget.get_used_bytes(), self.partial.as_ref().map_or(0, |partial| partial.chunk_count));
-            let mut age_seconds = 0;
+            let (failure_count, verified_bytes) = (source.backoff.failure_count, sum_verified_bytes(&self.partials));
             let mut download = Download {
                 shared,
                 fetcher: &*self.fetcher,
-                location: &self.sources[index].location,
-                budget,
+                location: &source.location,
+                backoff: &mut source.backoff,
+                round_start,
                 progress: &mut self.progress,
-                partial: &mut self.partial,
+                partials: &mut self.partials,
                 is_cancelled: &is_cancelled,
             };
-            let result = if self.has_links {
-                self.catch_up.run_step(&mut download, need, read_clock())
-            } else {
-                fetch_dated_pointer(&mut download, &mut self.clock_skew, read_clock).and_then(|(pointer, now)| {
-                    age_seconds = now.unix_seconds - pointer.get_issue_time();
-                    self.catch_up.pointer = Some(pointer);
-                    self.catch_up.run_step(&mut download, need, now)
-                })
+            let pointer = match pointer.or(self.catch_up.pointer.take().map(|pointer| (pointer, round_start))) {
+                Some(pointer) => Ok(pointer),
+                None if self.has_links => download.fetch_pointer(read_clock()).map(|pointer| (pointer, read_clock())),
+                None => fetch_dated_pointer(&mut download, &mut self.clock_skew, read_clock),
             };
-            if budget.get_used_bytes() != used_bytes {
-                shared.store.save_budget(&budget.to_stored());
-            }
-            if self.partial.as_ref().is_some_and(|partial| partial.chunk_count > chunk_count) {
+            let mut age_seconds = 0;
+            let result = pointer.and_then(|(pointer, now)| {
+                age_seconds = now.unix_seconds.saturating_sub(pointer.get_issue_time());
+                let result = self.catch_up.run_step(&mut download, need, &pointer, &mut self.snapshot_limit, now);
+                if result.as_ref().is_err_and(DownloadError::is_answer)
+                    && download.backoff.failure_count > failure_count
+                {
+                    queue.push_back((index, Some((pointer, now))));
+                }
+                result
+            });
+            if sum_verified_bytes(&self.partials) > verified_bytes {
                 self.retry_interval = MIN_RETRY_INTERVAL;
             }
             let error = match result {
@@ -375,28 +400,32 @@ impl FilterLoader {
                 }
                 Err(error) => error,
             };
-            if let Some(delay) = error.retry_after.map(|delay| delay.min(MAX_RETRY_AFTER)) {
-                self.sources[index].available_time = read_clock().time + delay / 2 + self.add_jitter(delay);
-            }
-            first_error.get_or_insert(error);
+            self.follow_retry_after(index, &error, read_clock().time);
+            errors.insert(index, error);
         }
         // A source that has failed, or was not asked, probably has the version that is overdue at the others.
         let is_overdue = min_age_seconds > shared.trust.link_profile().freshness().as_secs();
         self.is_outdated = !self.has_links && (are_all_old || is_overdue && old_filters.len() < self.sources.len());
         old_filters.into_iter().max_by_key(VersionedFilter::get_number).map(StepOutcome::Complete).ok_or_else(|| {
-            first_error
-                .unwrap_or_else(|| DownloadError::new(DownloadFault::Deferred, "every source has sent Retry-After"))
+            let error = errors.into_values().next();
+            error.unwrap_or_else(|| DownloadError::new(DownloadFault::Deferred, "every source has sent Retry-After"))
         })
+    }
+
+    fn follow_retry_after(&mut self, source_index: usize, error: &DownloadError, now: Time) {
+        if let Some(delay) = error.retry_after.map(|delay| delay.min(MAX_RETRY_AFTER)) {
+            self.sources[source_index].available_time = now + delay / 2 + self.add_jitter(delay);
+        }
     }
 
     /// Discards the times and the sets of files that a mirror has chosen, by which it could recognise the device.
     fn forget_network(&mut self) {
-        self.sources.iter_mut().for_each(|source| source.available_time = Time(0));
-        (self.catch_up.missing_since, self.catch_up.failed_delta) = (None, None);
+        self.sources = create_sources(&self.locations);
+        (self.snapshot_limit, self.directory_poll) = Default::default();
         self.restart_catch_up();
     }
 
-    /// Starts again with new connections and without a backoff. Each `Retry-After` still holds.
+    /// Starts again with new connections and a new round. Each `Retry-After` and each file's backoff still hold.
     fn restart_catch_up(&mut self) {
         self.fetcher.reset_connections();
         self.catch_up.restart();

@@ -4,6 +4,7 @@ use blindlist_protocol::SnapshotChunks;
 use blindlist_runtime::{Now, OsRandom, lock};
 
 use super::FilterLoader;
+use super::backoff::BackoffTable;
 use super::catch_up::is_pointer_old;
 use super::download::Download;
 use crate::Checker;
@@ -28,9 +29,10 @@ impl FilterLoader {
                 shared,
                 fetcher: &*self.fetcher,
                 location,
-                budget: &mut Default::default(),
+                backoff: &mut BackoffTable::new(location),
+                round_start: now,
                 progress: &mut Default::default(),
-                partial: &mut None,
+                partials: &mut Default::default(),
                 is_cancelled: &|| shared.is_stopped(),
             };
             let pointer = download.fetch_pointer(now)?;

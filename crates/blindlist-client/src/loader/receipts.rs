@@ -41,6 +41,7 @@ impl Download<'_> {
         let file = FilterFile::decode(&self.progress.deltas[&entry.file]).map_err(DownloadError::new_invalid)?;
         let certified = file.version;
         self.verify_receipts(pointer, &certified, entry.version)
+            .inspect_err(|error| self.record_failure(entry.file, error, 0))
     }
 
     fn fetch_key_statements(&self, pointer: &FilterPointer) -> Result<Vec<Signed<KeyStatement>>, DownloadError> {

@@ -2,26 +2,29 @@
 
 use std::sync::Arc;
 
-use blindlist_protocol::{CertifiedManifest, IssuedVersion, SavedVersion, decode_prefix};
+use blindlist_protocol::{CertifiedManifest, FileId, IssuedVersion, SavedVersion, decode_prefix};
 use blindlist_runtime::lock;
 use blindlist_table::PrefilterDelta;
 
 use super::download::Download;
-use crate::prefilter::VersionedFilter;
+use crate::prefilter::{DownloadError, VersionedFilter};
 
 impl Download<'_> {
     /// Returns the prefilter of the served child of `start`, if the source has the delta that preceded its proposal.
     pub fn fetch_staged_successor(&mut self, start: &VersionedFilter) -> Option<VersionedFilter> {
         let version = lock(&self.shared.state).large_successor.clone()?;
         let max_size = version.manifest().filter?.delta_size.checked_add(CertifiedManifest::MAX_SIZE as u64)?;
-        if version.manifest().parent != start.version.id() || !self.budget.allows_deltas() {
+        // No pointer has the file's digest.
+        let name = version.id().get_staged_delta_name();
+        let file = FileId::compute(name.as_bytes());
+        if version.manifest().parent != start.version.id() || self.check_backoff(file).is_err() {
             return None;
         }
-        let reader = self.start_request(&version.id().get_staged_delta_name(), max_size, None);
+        let reader = self.start_request(&name, max_size, None);
         let contents = reader.read_bytes(max_size, self.is_cancelled).ok();
         let filter = contents.and_then(|contents| self.apply_staged_delta(start, version, &contents));
         if filter.is_none() {
-            self.budget.charge_bytes(reader.get_received_size());
+            self.record_failure(file, &DownloadError::new_invalid(name), reader.get_received_size());
         }
         filter
     }

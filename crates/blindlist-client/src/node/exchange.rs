@@ -49,15 +49,7 @@ impl ClientNode {
     pub(super) fn exchange_with_queue(&mut self, now: Time, lookup_count: usize) -> Option<Vec<Lookup>> {
         self.slots.expire_requests(now, self.links.each_ref().map(OperatorLink::get_serving_mask));
         let mut state = try_lock(&self.shared.state)?;
-        let QueueState {
-            queue,
-            link_status: status,
-            protection,
-            filter_updates,
-            unsaved_directories,
-            unsaved_statements,
-            ..
-        } = &mut *state;
+        let QueueState { queue, link_status: status, protection, filter_updates, unsaved_statements, .. } = &mut *state;
         let number = self.versions.get_fresh_version().number;
         let version = FreshVersion { number, valid_until: get_answer_expiry(&self.versions, &self.keys, number) };
         let has_new_files = !self.versions.filter_updates.is_empty();
@@ -80,9 +72,8 @@ impl ClientNode {
         protection.set_link_state(cause.or(dummy_cause), self.slots.counters);
         protection.report_change(now, &view);
         drop(view);
-        let has_unsaved_state = !self.unsaved_directories.is_empty() || !self.keys.unsaved_statements.is_empty();
+        let has_unsaved_state = !self.keys.unsaved_statements.is_empty();
         unsaved_statements.append(&mut self.keys.unsaved_statements);
-        unsaved_directories.append(&mut self.unsaved_directories);
         filter_updates.append(&mut self.versions.filter_updates);
         if !is_filter_updating && filter_number != self.versions.get_filter_number() {
             self.versions.discard_filter();
@@ -106,13 +97,14 @@ impl ClientNode {
         let has_deferred_work = queue.has_deferred_work(now);
         self.has_filter_work |=
             has_new_files || has_unsaved_state || has_deferred_work || !is_filter_updating && queue.needs_planning(now);
-        let needs_filter_file = status.needs_filter_file;
+        let needs_download = status.needs_filter_file || self.needs_directories(now);
+        state.needs_directories = self.needs_directories(now);
         state.large_successor = self.versions.get_large_successor(now);
         drop(state);
         if has_deferred_work {
             self.shared.queue_worker.notify_thread();
         }
-        if needs_filter_file {
+        if needs_download {
             self.shared.filter_loader.notify_thread();
         }
         Some(lookups)

@@ -20,9 +20,16 @@ impl ClientNode {
         for directories in &mut self.directories {
             directories.select_objects(now, self.shared.trust.link_profile(), &self.links);
         }
-        for (directories, link) in self.directories.iter_mut().zip(&mut self.links) {
-            directories.check_fallback(now, link);
+        let published = try_lock(&self.shared.published_directories).map(|mut pairs| std::mem::take(&mut *pairs));
+        for (index, directory) in published.into_iter().flatten().flat_map(|pair| pair.into_iter().enumerate()) {
+            self.directories[index].add_confirmed(directory, &mut self.links[index]);
         }
+    }
+
+    /// Returns whether the loader must fetch the published directories.
+    pub(super) fn needs_directories(&self, now: Time) -> bool {
+        let mut pairs = self.directories.iter().zip(&self.links);
+        pairs.any(|(directories, link)| directories.needs_published(now, link, self.stream_count > 0))
     }
 
     pub(super) fn handle_chunk(
@@ -40,8 +47,7 @@ impl ClientNode {
         }
         self.fetcher.handle_chunk(source_index, body);
         for (directories, link) in self.directories.iter_mut().zip(&mut self.links) {
-            let confirmed = directories.handle_chunk(now, &self.keys.link_trust, link, source_index, body);
-            self.unsaved_directories.extend(confirmed.map(|signed| (link.operator, signed)));
+            directories.handle_chunk(now, &self.keys.link_trust, link, source_index, body);
         }
     }
 

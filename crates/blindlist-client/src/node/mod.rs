@@ -15,7 +15,7 @@ use blindlist_protocol::messages::client::ResponseStatus;
 use blindlist_protocol::messages::fragments::FragmentHeader;
 use blindlist_protocol::messages::keys::KeyAnnouncement;
 use blindlist_protocol::messages::{Fetcher, Message};
-use blindlist_protocol::{ClientConfig, ConfigError, Directory, Operator, Signed, Trust};
+use blindlist_protocol::{ClientConfig, ConfigError, Operator, Trust};
 use blindlist_runtime::{Executor, Node, Now, Random, SocketIndex, Time, Transmit};
 
 use self::admission::{JoinReason, Mode};
@@ -71,8 +71,6 @@ pub struct ClientNode {
     version_deadline: Option<Time>,
     /// See [`ListView::set_filter_deadline`](crate::view::ListView::set_filter_deadline).
     filter_deadline: Time,
-    /// Confirmed directories that the filter worker must store.
-    unsaved_directories: Vec<(Operator, Signed<Directory>)>,
     is_service_full: bool,
     pub(crate) silence: OperatorSilence,
 }
@@ -124,13 +122,7 @@ impl ClientNode {
     ) -> (Self, Checker) {
         let (trust, layout) = (store.load_trust(&config.trust), config.layout);
         let mut directories = Operator::BOTH.map(|operator| {
-            let (configured, stored) = (&config.directories[operator.index()], store.load_directory(operator));
-            // An expired directory does not replace one that is valid for longer.
-            let time = now.unix_seconds.min(configured.not_after);
-            let stored = stored.as_ref().and_then(|signed| trust.verify_directory(operator, signed, time).ok());
-            let newer = stored.filter(|stored| stored.serial > configured.serial).cloned();
-            let kept = newer.map_or_else(|| Arc::clone(configured), Arc::new);
-            DirectoryTracker::new(operator, Arc::clone(configured), kept, now.time)
+            DirectoryTracker::new(operator, Arc::clone(&config.directories[operator.index()]), now.time)
         });
         let keys = KeyTracker::new(Arc::clone(&trust), &config.trust, now.time);
         let links = Operator::BOTH.map(|operator| {
@@ -154,7 +146,6 @@ impl ClientNode {
             has_filter_work: false,
             fixed_route: options.route,
             filter_deadline: Time(0),
-            unsaved_directories: Vec::new(),
             shared,
             random,
             links,

@@ -25,7 +25,7 @@ pub enum DownloadFault {
     Outdated,
     /// The server has sent `Retry-After`, or the program has postponed the request.
     Deferred,
-    /// Snapshots and failed downloads have used the daily byte budget.
+    /// The client has repeatedly needed the same snapshot, as on a disk that damages it, and waits before the next download.
     BudgetExhausted,
 }
 

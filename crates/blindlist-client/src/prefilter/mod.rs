@@ -1,6 +1,5 @@
 //! The prefilter: its verified form, its updates, and the interfaces that fetch and store it.
 
-mod budget;
 mod clock_skew;
 mod fault;
 mod fetch;
@@ -8,7 +7,6 @@ mod file;
 mod snapshot;
 mod store;
 
-pub(crate) use budget::DownloadBudget;
 pub(crate) use clock_skew::ClockSkew;
 pub(crate) use fault::Faults;
 pub use fault::{DownloadError, DownloadFault, StorageFault};

@@ -3,28 +3,25 @@
 use std::io::Cursor;
 use std::sync::Arc;
 
-use blindlist_protocol::{Directory, FileId, KeyStatement, Operator, Party, Signed, Trust};
+use blindlist_protocol::{FileId, KeyStatement, Party, Signed, Trust};
 
-use super::{ClockSkew, DownloadBudget, SnapshotOutput, StorageFault, VersionedFilter};
+use super::{ClockSkew, SnapshotOutput, StorageFault, VersionedFilter};
 
 /// Calls block, so the link thread makes none. Whatever is loaded must be verified.
 pub(crate) trait ClientStore: Send + Sync {
     /// Returns an output at position 0. That for a `download` may hold the bytes of an earlier attempt.
     fn create_snapshot(&self, download: Option<FileId>) -> Box<dyn SnapshotOutput>;
 
-    fn has_partial_snapshot(&self, _download: FileId) -> bool {
-        false
+    /// Returns the bytes that an earlier attempt has stored of `download`.
+    fn get_partial_size(&self, _download: FileId) -> u64 {
+        0
     }
 
-    /// Writes each key statement and directory again whose file is missing or outdated. Returns whether all are stored.
+    fn remove_partial_snapshots(&self) {}
+
+    /// Writes each key statement again whose file is missing or outdated. Returns whether all are stored.
     fn write_missing_documents(&self) -> bool {
         true
-    }
-
-    fn save_budget(&self, _budget: &DownloadBudget) {}
-
-    fn load_budget(&self) -> Option<DownloadBudget> {
-        None
     }
 
     fn save_clock_skew(&self, _skew: &ClockSkew) {}
@@ -36,12 +33,6 @@ pub(crate) trait ClientStore: Send + Sync {
     /// Makes `filter` the prefilter of the next start.
     fn save_filter(&self, _filter: &VersionedFilter) -> Result<(), StorageFault> {
         Ok(())
-    }
-
-    fn save_directory(&self, _operator: Operator, _directory: &Signed<Directory>) {}
-
-    fn load_directory(&self, _operator: Operator) -> Option<Signed<Directory>> {
-        None
     }
 
     fn save_key_statement(&self, _statement: &Signed<KeyStatement>) {}

@@ -11,14 +11,10 @@ use super::Shared;
 impl Shared {
     /// Does all the work that the link thread has left in the queue's state.
     pub fn run_filter_work(&self, read_clock: impl Fn() -> Now) {
-        let (files, directories, statements) = {
+        let (files, statements) = {
             let mut state = lock(&self.state);
             state.queue.run_deferred_work(read_clock().time);
-            (
-                mem::take(&mut state.filter_updates),
-                mem::take(&mut state.unsaved_directories),
-                mem::take(&mut state.unsaved_statements),
-            )
+            (mem::take(&mut state.filter_updates), mem::take(&mut state.unsaved_statements))
         };
         let mut filter = lock(&self.view).get_filter().cloned();
         let has_change = !files.is_empty();
@@ -46,6 +42,5 @@ impl Shared {
             let fault = self.store.save_filter(&filter).err();
             self.set_faults(|faults| faults.storage = fault);
         }
-        directories.iter().for_each(|(operator, directory)| self.store.save_directory(*operator, directory));
     }
 }

@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, OnceLock, Weak};
 use std::time::Duration;
 
-use blindlist_protocol::{Directory, KeyStatement, LinkProfile, Operator, SavedVersion, Signed, Trust};
+use blindlist_protocol::{Directory, KeyStatement, LinkProfile, SavedVersion, Signed, Trust};
 use blindlist_runtime::{Now, Time, lock};
 use blindlist_url::MAX_EXPRESSION_COUNT;
 
@@ -31,6 +31,8 @@ pub(crate) struct Shared {
     pub filter_files: Mutex<Vec<VerifiedFilterFile>>,
     /// A configuration with the same trust anchors, whose directories the link thread has not taken.
     pub new_config: Mutex<Option<Box<VerifiedConfig>>>,
+    /// What the loader has fetched for the current links, by operator.
+    pub published_directories: Mutex<Vec<[Arc<Directory>; 2]>>,
     /// The locations that the loader of a [`Client`](crate::Client) adopts whenever it is interrupted.
     pub filter_sources: Mutex<Vec<String>>,
     /// The fetcher of that loader.
@@ -79,7 +81,8 @@ pub(crate) struct QueueState {
     /// The files that the filter worker must apply, in order.
     pub filter_updates: Vec<VerifiedFilterFile>,
     pub faults: Faults,
-    pub unsaved_directories: Vec<(Operator, Signed<Directory>)>,
+    /// Whether the links ask the loader for [`Shared::published_directories`].
+    pub needs_directories: bool,
     pub unsaved_statements: Vec<Signed<KeyStatement>>,
 }
 
@@ -98,7 +101,7 @@ impl Shared {
             protection: ProtectionMonitor::new(link_profile, capacity),
             filter_updates: Vec::new(),
             faults: Faults::default(),
-            unsaved_directories: Vec::new(),
+            needs_directories: false,
             unsaved_statements: Vec::new(),
         };
         Self {
@@ -109,6 +112,7 @@ impl Shared {
             view,
             filter_files: Mutex::default(),
             new_config: Mutex::default(),
+            published_directories: Mutex::default(),
             filter_sources: Mutex::default(),
             fetcher: OnceLock::new(),
             store,

@@ -7,9 +7,9 @@
 //! |---|---|
 //! | `filter-*.snapshot` | An immutable prefilter. It is replaced after 262,144 changed members, about 20 hours of 300 additions a version. |
 //! | `filter.log` | For each later version, its signed manifest and the changed members. |
-//! | `*.partial`, `download.budget` | An unfinished snapshot, and the used budget. |
+//! | `*.partial` | Up to two unfinished snapshots. |
 //! | `clock.skew` | Without links, how far the wall clock is ahead of the publisher's. |
-//! | `confirmed-*.directory` | The newest directory of each operator. |
+//! | `confirmed-*.keys` | The newest key statement of each party. |
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
@@ -19,32 +19,27 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use blindlist_protocol::{
-    Digest, Directory, FileId, IssuedVersion, KeyStatement, Operator, Party, Signed, Trust, decode, encode,
-};
+use blindlist_protocol::{FileId, IssuedVersion, KeyStatement, Party, Signed, Trust, decode, encode};
 use blindlist_runtime::{OsRandom, Random, Time, lock, read_clock};
 use blindlist_table::SnapshotStorage;
 use serde::de::DeserializeOwned;
 
 use super::filter_log::{LoggedFilter, decode_log, encode_record};
 use super::snapshot_file::{FileOutput, SnapshotPath, TemporaryStore, open_snapshot};
-use crate::prefilter::{
-    ClientStore, ClockSkew, DownloadBudget, FilterContents, SnapshotOutput, StorageFault, VersionedFilter,
-};
+use crate::prefilter::{ClientStore, ClockSkew, FilterContents, SnapshotOutput, StorageFault, VersionedFilter};
 
 const LOG_NAME: &str = "filter.log";
-const BUDGET_NAME: &str = "download.budget";
 const CLOCK_SKEW_NAME: &str = "clock.skew";
 const PARTIAL_EXTENSION: &str = "partial";
 /// A longer log is rewritten as one record, which has at most 2.1 MB.
 const MAX_LOG_SIZE: usize = 3 << 20;
-/// More than a log or a directory can have.
+/// More than a log can have.
 const MAX_FILE_SIZE: u64 = 128 << 20;
 const COPY_BUFFER_SIZE: usize = 256 << 10;
 /// A copy of a snapshot fills a nearly full disk for a moment, so it is not repeated for each version.
 const COPY_RETRY_INTERVAL: Duration = Duration::from_secs(240);
 
-/// The stored prefilter and directories of one deployment.
+/// The stored prefilter and key statements of one deployment.
 pub(super) struct FileStore {
     pub path: PathBuf,
     /// Why the store is only read.
@@ -53,7 +48,7 @@ pub(super) struct FileStore {
     logged_id: Arc<AtomicU64>,
     log: Mutex<Option<OpenLog>>,
     copy_retry_time: Mutex<Time>,
-    /// The key statements and directories, by file name. The client gets each only once.
+    /// The key statements, by file name. The client gets each only once.
     documents: Mutex<BTreeMap<String, Document>>,
 }
 
@@ -98,9 +93,8 @@ impl FileStore {
     /// Removes what an earlier run has left unfinished, other than a partial download. Call it before any other use.
     pub fn remove_unused_files(&self) {
         let log = read_file(&self.path.join(LOG_NAME)).and_then(|log| decode_log(&log));
-        let mut used_names = Vec::from(Operator::BOTH.map(get_directory_name));
-        used_names.extend(Party::ALL.map(get_key_statement_name));
-        used_names.extend([BUDGET_NAME, CLOCK_SKEW_NAME].map(String::from));
+        let mut used_names = Vec::from(Party::ALL.map(get_key_statement_name));
+        used_names.push(CLOCK_SKEW_NAME.into());
         used_names.extend(log.into_iter().flat_map(|log| [get_snapshot_name(log.snapshot_id), LOG_NAME.into()]));
         for path in list_entries(&self.path) {
             if !is_regular_file(&path) || !is_partial(&path) && !used_names.iter().any(|name| path.ends_with(name)) {
@@ -134,11 +128,14 @@ impl FileStore {
         Ok(FileOutput::File { file, partial_path, final_path: Some(final_path) })
     }
 
+    /// Also keeps the largest other partial snapshot, whose source may recover.
     fn open_partial(&self, path: PathBuf) -> io::Result<(File, PathBuf)> {
-        let is_resumable = |other: &PathBuf| *other == path && is_regular_file(other) && !has_other_name(other);
-        list_entries(&self.path)
-            .filter(|other| is_partial(other) && !is_resumable(other))
-            .for_each(|other| remove_entry(&other));
+        let mut others = Vec::from_iter(list_entries(&self.path).filter(|other| is_partial(other) && *other != path));
+        others.sort_by_key(|other| get_file_size(other));
+        others.iter().rev().skip(1).for_each(|other| remove_entry(other));
+        if !is_regular_file(&path) || has_other_name(&path) {
+            remove_entry(&path);
+        }
         Ok((File::options().read(true).write(true).create(true).truncate(false).open(&path)?, path))
     }
 
@@ -227,18 +224,14 @@ impl ClientStore for FileStore {
         }
     }
 
-    fn has_partial_snapshot(&self, download: FileId) -> bool {
-        self.fault.is_none() && is_regular_file(&self.get_partial_path(download))
+    fn get_partial_size(&self, download: FileId) -> u64 {
+        if self.fault.is_none() { get_file_size(&self.get_partial_path(download)) } else { 0 }
     }
 
-    fn save_budget(&self, budget: &DownloadBudget) {
-        self.log_failure(self.replace_file(BUDGET_NAME, &encode(&(Digest::compute(&encode(budget)), budget))));
-    }
-
-    fn load_budget(&self) -> Option<DownloadBudget> {
-        // A damaged count could block downloads for years.
-        let (checksum, budget): (Digest, _) = decode(&read_file(&self.path.join(BUDGET_NAME))?).ok()?;
-        (checksum == Digest::compute(&encode(&budget))).then_some(budget)
+    fn remove_partial_snapshots(&self) {
+        list_entries(&self.path)
+            .filter(|path| self.fault.is_none() && is_partial(path))
+            .for_each(|path| remove_entry(&path));
     }
 
     fn save_clock_skew(&self, skew: &ClockSkew) {
@@ -274,14 +267,6 @@ impl ClientStore for FileStore {
         documents.values().all(|document| document.is_written)
     }
 
-    fn save_directory(&self, operator: Operator, directory: &Signed<Directory>) {
-        self.save_document(get_directory_name(operator), encode(directory));
-    }
-
-    fn load_directory(&self, operator: Operator) -> Option<Signed<Directory>> {
-        self.load_document(get_directory_name(operator))
-    }
-
     fn save_key_statement(&self, statement: &Signed<KeyStatement>) {
         self.save_document(get_key_statement_name(statement.get_unverified().party), encode(statement));
     }
@@ -308,8 +293,8 @@ fn read_boot_id() -> Option<Vec<u8>> {
     cfg!(unix).then(|| fs::read("/proc/sys/kernel/random/boot_id").ok())?
 }
 
-fn get_directory_name(operator: Operator) -> String {
-    format!("confirmed-{operator}.directory")
+fn get_file_size(path: &Path) -> u64 {
+    path.symlink_metadata().map_or(0, |metadata| metadata.len())
 }
 
 fn is_partial(path: &Path) -> bool {

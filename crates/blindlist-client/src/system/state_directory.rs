@@ -102,27 +102,7 @@ fn acquire_lock(path: &Path) -> Result<File, StorageFault> {
 
 #[cfg(test)]
 mod tests {
-    use std::net::SocketAddr;
-    use std::sync::Arc;
-
-    use blindlist_protocol::{Operator, Signed};
-    use blindlist_runtime::{Node, Now, SeededRandom, SocketIndex, Transmit};
-
     use super::*;
-    use crate::prefilter::ClientStore;
-    use crate::test_deployment::DEPLOYMENT;
-    use crate::{ClientNode, ClientOptions};
-
-    #[derive(Default)]
-    struct Capture(Vec<SocketAddr>, Vec<u8>);
-
-    impl Transmit for Capture {
-        fn allocate_datagrams(&mut self, _: SocketIndex, address: SocketAddr, size: usize, count: usize) -> &mut [u8] {
-            self.0.push(address);
-            self.1 = vec![0; size * count];
-            &mut self.1
-        }
-    }
 
     #[test]
     fn lock_is_released_although_a_copy_of_its_descriptor_is_open() {
@@ -132,38 +112,5 @@ mod tests {
         assert!(matches!(StateDirectory::open(root.path()).lock_file, Err(StorageFault::Locked)));
         drop(directory);
         assert!(StateDirectory::open(root.path()).lock_file.is_ok());
-    }
-
-    #[test]
-    fn stored_directory_is_used_only_if_it_is_newer_valid_and_signed_by_its_operator() {
-        let (config, moved_address) = (DEPLOYMENT.get_client_config(), SocketAddr::from(([127, 0, 0, 9], 9)));
-        for (serial_increment, signer_index, not_after, is_used) in
-            [(1, 0, 2, true), (0, 0, 2, false), (1, 1, 2, false), (1, 0, 1, false)]
-        {
-            let mut directory = config.directories[0].get_unverified().clone();
-            (directory.serial, directory.not_after) = (directory.serial + serial_increment, not_after);
-            directory.groups.iter_mut().for_each(|group| group.frontends.fill(moved_address));
-            let (root, trust) = (tempfile::tempdir().unwrap(), Trust::new(&config.trust).unwrap());
-            let open_store = || StateDirectory::open(root.path()).open_store(&trust);
-            open_store().save_directory(Operator::A, &Signed::sign(directory, &DEPLOYMENT.root_secrets[signer_index]));
-
-            let (store, random) = (Arc::new(open_store()), Box::new(SeededRandom::new(0)));
-            let options = ClientOptions::default();
-            let (mut node, _) = ClientNode::with_store(
-                &config,
-                options,
-                store,
-                Arc::new(blindlist_runtime::InlineExecutor),
-                random,
-                Now { unix_seconds: 2, ..Now::default() },
-            )
-            .unwrap();
-            let mut capture = Capture::default();
-            while node.get_next_deadline() < blindlist_runtime::Time(10_000_000_000) {
-                node.handle_timeout(Now { time: node.get_next_deadline(), unix_seconds: 0 }, &mut capture);
-            }
-            assert!(!capture.0[..4].contains(&moved_address), "new links must start from the configured directory");
-            assert_eq!(capture.0.contains(&moved_address), is_used, "serial_increment={serial_increment}");
-        }
     }
 }

@@ -144,9 +144,10 @@ impl Fixture {
                 let Some(name) = header.first().and_then(|line| line.split(['/', ' ']).nth(2)) else { continue };
                 let offset =
                     header.iter().find_map(|line| line.strip_prefix("range: bytes=")?.split_once('-')?.0.parse().ok());
-                match fs::read(directory.join(name)).unwrap() {
-                    contents if name.ends_with("snapshot") => send_snapshot(&mut stream, &contents, offset),
-                    contents => send_response(&mut stream, "200 OK", &contents, contents.len()),
+                match fs::read(directory.join(name)) {
+                    Ok(contents) if name.ends_with("snapshot") => send_snapshot(&mut stream, &contents, offset),
+                    Ok(contents) => send_response(&mut stream, "200 OK", &contents, contents.len()),
+                    Err(_) => send_response(&mut stream, "404 Not Found", &[], 0),
                 }
             }
         });
@@ -254,11 +255,9 @@ fn download_resumes_at_a_mirror_whose_partial_responses_are_chunked() {
 }
 
 #[test]
-fn verified_snapshots_that_the_disk_did_not_keep_leave_the_budget_of_the_next_start() {
+fn snapshots_that_the_disk_did_not_keep_delay_no_later_start() {
     let fixture = Fixture::new(1);
-    let size = find_entry(&fixture.get_path("files"), ".snapshot").metadata().unwrap().len();
-    // The smallest budget is 2 MiB.
-    for start_index in 0..=(2 << 20) / size {
+    for start_index in 0..5 {
         assert_eq!(fixture.download_filter(vec![fixture.get_source("files")]).err(), None, "start_index={start_index}");
         fs::remove_file(find_entry(&find_entry(&fixture.get_path("state"), "generation"), ".snapshot")).unwrap();
     }

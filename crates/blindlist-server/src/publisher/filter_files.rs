@@ -167,6 +167,16 @@ impl FilterFiles {
             .then(|| (spawn_write(self.executor.as_deref(), replica, write_file), now + MAX_VERSION_DELAY));
     }
 
+    /// Runs `job` on the directory, in order with the other writes.
+    pub fn spawn_disk_job<T: Send + 'static>(
+        &self,
+        replica: &Replica,
+        job: impl FnOnce(&dyn Disk) -> T + Send + 'static,
+    ) -> Task<T> {
+        let disk = Arc::clone(&self.disk);
+        spawn_write(self.executor.as_deref(), replica, move || job(&*disk))
+    }
+
     /// Returns whether the proposal of the staged version still waits for its delta file.
     pub fn poll_staged_write(&mut self, replica: &mut Replica, now: Time) -> bool {
         let result = self.staged_write.as_ref().and_then(|(task, _)| task.take_result());

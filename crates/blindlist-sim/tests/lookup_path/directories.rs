@@ -1,15 +1,18 @@
-//! Which fetched directories outlast a change of network.
+//! No fetched directory outlasts a change of network.
 
 use std::collections::BTreeSet;
 use std::sync::{Arc, Mutex};
 
 use blindlist_client::{ClientNode, ClientOptions};
-use blindlist_protocol::{Directory, NodeId, Operator, Profile, Role, Signed};
+use blindlist_protocol::{
+    Delegated, Directory, NodeId, Operator, Profile, PublishedDirectories, Role, Signed, Trust, encode,
+};
 use blindlist_runtime::simulation::Crash;
-use blindlist_runtime::{InlineExecutor, Random, SeededRandom, lock};
+use blindlist_runtime::{Disk, InlineExecutor, Random, SeededRandom, lock};
 use blindlist_server::Frontend;
 
 use crate::cluster::{Cluster, SECOND, create_spec};
+use crate::mirror::{TestMirror, run_loader};
 
 const GROUP_COUNT: usize = 3;
 
@@ -67,10 +70,10 @@ fn change_network(cluster: &mut Cluster, silent_operators: &[Operator]) -> Vec<u
 }
 
 #[test]
-fn new_links_fall_back_to_the_directory_that_the_other_operator_has() {
+fn new_links_that_reach_neither_operator_use_no_directory_of_earlier_links() {
     // A offers: one for this client alone; another under the public serial; the public one; nothing new.
     let cases = [[(u32::MAX, 1), (1, 0)], [(2, 1), (2, 2)], [(2, 2), (2, 2)], [(1, 0), (2, 2)]];
-    for directories @ [(_, offered_group), (_, confirmed_group)] in cases {
+    for directories @ [(_, offered_group), _] in cases {
         let mut cluster = start_cluster(directories);
         let mut has_joined_offered_group = false;
         for _ in 0..400 {
@@ -81,12 +84,11 @@ fn new_links_fall_back_to_the_directory_that_the_other_operator_has() {
         assert!(has_joined_offered_group, "{directories:?}");
         let mut groups = change_network(&mut cluster, &Operator::BOTH);
         groups.dedup();
-        let expected = if confirmed_group == 0 { vec![0] } else { vec![0, confirmed_group as usize] };
-        assert_eq!(groups, expected, "{directories:?}");
+        assert_eq!(groups, [0], "{directories:?}");
     }
 }
 
-/// Returns the results of [`change_network`] for a device without and with a kept directory, as run lengths.
+/// Returns the results of [`change_network`] for a device without and with earlier links, as run lengths.
 fn compare_new_links(silent_operators: &[Operator]) -> [Vec<(usize, usize)>; 2] {
     [0, 400].map(|online_seconds| {
         let mut cluster = start_cluster([(2, 2); 2]);
@@ -97,7 +99,7 @@ fn compare_new_links(silent_operators: &[Operator]) -> [Vec<(usize, usize)>; 2] 
 }
 
 #[test]
-fn new_links_are_alike_with_and_without_a_kept_directory() {
+fn new_links_are_alike_with_and_without_an_earlier_directory() {
     for silent_operators in [&[][..], &[Operator::A], &[Operator::B]] {
         for runs in compare_new_links(silent_operators) {
             assert_eq!(Vec::from_iter(runs.iter().map(|run| run.0)), [0, 2], "silent_operators={silent_operators:?}");
@@ -122,7 +124,7 @@ impl Random for SharedRandom {
 }
 
 /// Returns the runs of [`change_network`] for a device that draws its random values from `seed` after the change.
-fn record_seeded_links(has_kept_directory: bool, silent_operators: &[Operator], seed: u64) -> Vec<(usize, usize)> {
+fn record_seeded_links(had_directory: bool, silent_operators: &[Operator], seed: u64) -> Vec<(usize, usize)> {
     let (mut cluster, random) = (start_cluster([(2, 2); 2]), SharedRandom(Arc::new(SeededRandom::new(0).into())));
     let (config, client_random) = (cluster.deployment.get_client_config(), random.clone());
     let host = cluster.world.add_host(&[([10, 2, 0, 1], 1).into()], move |context| {
@@ -132,7 +134,7 @@ fn record_seeded_links(has_kept_directory: bool, silent_operators: &[Operator], 
     cluster.world.crash_host(std::mem::replace(&mut cluster.clients[0].0, host), Crash::Kill);
     cluster.world.run_for(5 * SECOND);
     cluster.world.start_host(host);
-    cluster.world.set_drop_filter(move |sent, _, _| sent.host == host && !has_kept_directory);
+    cluster.world.set_drop_filter(move |sent, _, _| sent.host == host && !had_directory);
     cluster.world.run_for(15 * SECOND);
     cluster.world.set_drop_filter(|_, _, _| false);
     *lock(&random.0) = SeededRandom::new(seed);
@@ -140,23 +142,31 @@ fn record_seeded_links(has_kept_directory: bool, silent_operators: &[Operator], 
 }
 
 #[test]
-fn new_links_send_as_many_requests_to_each_group_with_and_without_a_kept_directory() {
-    let [without_kept, with_kept] = [false, true].map(|has_kept| record_seeded_links(has_kept, &Operator::BOTH, 0));
-    assert_eq!([without_kept.len(), with_kept.len()], [1, 2], "only one device must have a directory to fall back to");
-    for silent_operators in [&[][..], &[Operator::A], &[Operator::B]] {
+fn new_links_send_as_many_requests_to_each_group_with_and_without_an_earlier_directory() {
+    for silent_operators in [&[][..], &[Operator::A], &[Operator::B], &Operator::BOTH] {
         for seed in 1..5 {
-            let [without_kept, with_kept] =
-                [false, true].map(|has_kept| record_seeded_links(has_kept, silent_operators, seed));
-            assert_eq!(without_kept, with_kept, "silent_operators={silent_operators:?} seed={seed}");
+            let [without_earlier, with_earlier] =
+                [false, true].map(|had_directory| record_seeded_links(had_directory, silent_operators, seed));
+            assert_eq!(without_earlier, with_earlier, "silent_operators={silent_operators:?} seed={seed}");
         }
     }
 }
 
 #[test]
-#[should_panic(expected = "the requests show which directory the device has")]
-fn known_issue_905_links_that_reach_neither_operator_are_alike_with_and_without_a_kept_directory() {
-    let [first, second] = compare_new_links(&Operator::BOTH).map(|runs| runs.last().unwrap().0);
-    assert_eq!(first, second, "the requests show which directory the device has");
+fn client_whose_file_lists_no_running_frontend_takes_only_directories_that_the_publisher_has_signed() {
+    for (signer, is_used) in [(NodeId::new_publisher(0), true), (NodeId::new(Operator::A, Role::Store, 0), false)] {
+        let (mut cluster, mirror) = (start_cluster([(2, 1); 2]), Arc::<TestMirror>::default());
+        let (host, old_frontends) = (cluster.clients[0].0, &cluster.list_hosts(Operator::A, Role::Frontend)[..2]);
+        cluster
+            .world
+            .partition_both_ways(&[host], &[old_frontends, &cluster.list_hosts(Operator::B, Role::Frontend)].concat());
+        let directories = [create_directory(&cluster, 2, 1), cluster.deployment.directories[1].clone()];
+        let published = PublishedDirectories::new(&directories, &Trust::new(&cluster.deployment.trust).unwrap());
+        let contents = encode(&Delegated::sign(published, &cluster.deployment.secrets[&signer]));
+        mirror.disk.save_file(PublishedDirectories::NAME, &[&contents]).unwrap();
+        run_loader(&mut cluster, &mut mirror.create_loader(&["a"], 0), 3);
+        assert_eq!(cluster.get_client_status(0).operator_versions[0].is_some(), is_used, "signer={signer}");
+    }
 }
 
 #[test]

@@ -296,35 +296,35 @@ fn begun_snapshot_is_completed_although_the_pointer_names_a_newer_one() {
 }
 
 #[test]
-fn mirror_that_always_fails_late_costs_at_most_three_snapshots_a_day() {
-    // The budget treats a snapshot below 1 MiB as one of that size.
+fn mirror_that_always_fails_late_stays_within_the_byte_bound_of_its_snapshot() {
     let (cluster, mirror, size) = start_without_filter(300_000);
     let (host, checker) = &cluster.clients[0];
     let start = cluster.world.read_clock(*host);
     let read_clock = |second: u32| Now { time: start.time + second * SECOND, unix_seconds: second.into() };
-    for (supports_ranges, recovery_hours) in [(false, 49), (true, 2)] {
+    for (supports_ranges, recovery_hours) in [(false, 7), (true, 1)] {
         mirror.set_fault(move |request, response| {
             response.status = if supports_ranges { response.status } else { 200 };
             response.contents.truncate(if request.url.ends_with("snapshot") { size - 10 } else { size });
         });
         let mut loader = mirror.create_loader(&["a"], 0);
-        for day in 0..2 {
-            mirror.log.lock().unwrap().clear();
-            (day * 86_400..)
-                .step_by(10)
-                .take(8640)
-                .for_each(|second| _ = loader.update_filter(checker, || read_clock(second)));
+        mirror.log.lock().unwrap().clear();
+        // Each further attempt costs the whole file, or else its last chunk.
+        let attempt_size = if supports_ranges { size.div_ceil(SNAPSHOT_CHUNK_COUNT as usize) } else { size };
+        for day in 1..3 {
+            let seconds = (86_400 * (day - 1)..86_400 * day).step_by(10);
+            seconds.for_each(|second| _ = loader.update_filter(checker, || read_clock(second)));
+            let bound = size + attempt_size + (2 * 1024 * 86_400 * day as usize * attempt_size).isqrt();
             let byte_count = mirror.count_bytes("snapshot");
-            assert!(byte_count <= 3 * size && (day > 0 || byte_count > size), "{byte_count} bytes, size={size}");
+            assert!((size + 1..=bound).contains(&byte_count), "{byte_count} bytes, size={size}");
         }
-        assert_eq!(cluster.get_client_status(0).download_fault, Some(DownloadFault::BudgetExhausted));
+        assert_eq!(cluster.get_client_status(0).download_fault, Some(DownloadFault::Invalid));
         mirror.set_fault(|_, _| ());
         loader.fetch_filter(checker, read_clock((48 + recovery_hours) * 3600)).unwrap();
     }
 }
 
 #[test]
-fn mirror_without_ranges_cannot_use_the_budget_that_another_needs_to_finish_the_snapshot() {
+fn failures_of_a_mirror_without_ranges_do_not_keep_another_from_finishing_the_snapshot() {
     let (cluster, mirror, size) = start_without_filter(300_000);
     for cut_size in [size * 6 / 10, size - 10] {
         let set_fault = |other_status: Option<u16>| {
@@ -336,7 +336,9 @@ fn mirror_without_ranges_cannot_use_the_budget_that_another_needs_to_finish_the_
         let mut loader = mirror.create_loader(&["faulty", "a"], 0);
         let mut fetch_filter = || loader.fetch_filter(&cluster.clients[0].1, Now::default()).err();
         set_fault(Some(503));
-        assert_eq!([(); 3].map(|()| fetch_filter().unwrap().fault)[2], DownloadFault::BudgetExhausted);
+        mirror.log.lock().unwrap().clear();
+        assert_eq!([(); 3].map(|()| fetch_filter().unwrap().fault), [DownloadFault::Invalid; 3]);
+        assert_eq!(mirror.count_requests("snapshot"), 2);
         set_fault(None);
         assert!(fetch_filter().is_none(), "cut_size={cut_size}");
     }

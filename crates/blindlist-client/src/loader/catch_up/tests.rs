@@ -8,7 +8,6 @@ use blindlist_runtime::{FileDisk, InlineExecutor, Now, SeededRandom, Time, lock}
 use blindlist_server::FilterWriter;
 use blindlist_table::{PopularSites, PrefilterState, Table};
 
-use crate::prefilter::DownloadBudget;
 use crate::{Checker, ClientNode, ClientOptions, FilterLoader, SystemFetcher};
 
 /// Writes an empty list as the versions 1 and `number`.
@@ -93,10 +92,10 @@ fn stale_mirror_undoes_no_restore_whatever_the_numbers_and_issue_times() {
     }
 }
 
-/// Returns a client with version 1 from time 0, its loader, and the size of the snapshot at that loader's mirror.
+/// Returns a client with version 1 from time 0, and its loader.
 ///
 /// The mirror is in `root`. It has a damaged delta and an intact snapshot of version 256 from `issue_time`.
-fn start_at_damaged_mirror(root: &Path, issue_time: u64) -> (ClientNode, Checker, FilterLoader, u64) {
+fn start_at_damaged_mirror(root: &Path, issue_time: u64) -> (ClientNode, Checker, FilterLoader) {
     let deployment = create_deployment();
     let (config, create_random) = (deployment.get_client_config(), || Box::new(SeededRandom::new(0)));
     let (node, checker) =
@@ -113,27 +112,22 @@ fn start_at_damaged_mirror(root: &Path, issue_time: u64) -> (ClientNode, Checker
     });
     checker.get_shared().set_needs_filter_file(true);
     first_loader.update_filter(&checker, Now::default);
-    let mut snapshot_size = 0;
     for path in std::fs::read_dir(root.join("256")).unwrap().map(|entry| entry.unwrap().path()) {
-        let size = path.metadata().unwrap().len();
-        match path.extension().and_then(|extension| extension.to_str()) {
-            Some("delta") => std::fs::write(path, vec![0; size as usize]).unwrap(),
-            Some("snapshot") => snapshot_size = size,
-            _ => {}
+        if path.extension() == Some("delta".as_ref()) {
+            damage_file(&path);
         }
     }
-    (node, checker, loader, snapshot_size)
+    (node, checker, loader)
+}
+
+fn damage_file(path: &Path) {
+    std::fs::write(path, vec![0; path.metadata().unwrap().len() as usize]).unwrap();
 }
 
 /// Updates such a client every five minutes for `minute_count`, and returns its version.
-///
-/// The budget holds `spare_size` beyond the snapshot.
-fn update_at_damaged_mirror(spare_size: i64, minute_count: u64) -> Option<u64> {
+fn update_at_damaged_mirror(minute_count: u64) -> Option<u64> {
     let root = tempfile::tempdir().unwrap();
-    let (_node, checker, mut loader, snapshot_size) = start_at_damaged_mirror(root.path(), 0);
-    // The smallest budget is 2 MiB.
-    let used_size = ((2 << 20) - snapshot_size).saturating_add_signed(-spare_size);
-    loader.budget.insert(DownloadBudget::default()).charge_bytes(used_size);
+    let (_node, checker, mut loader) = start_at_damaged_mirror(root.path(), 0);
     for minute in 0..minute_count {
         checker.get_shared().set_needs_filter_file(true);
         loader.is_interrupted.store(minute % 5 == 0, std::sync::atomic::Ordering::Relaxed);
@@ -145,30 +139,14 @@ fn update_at_damaged_mirror(spare_size: i64, minute_count: u64) -> Option<u64> {
 
 #[test]
 fn frequent_updates_do_not_postpone_the_snapshot_that_replaces_a_damaged_delta() {
-    assert_eq!([9, 13].map(|minute_count| update_at_damaged_mirror(1 << 20, minute_count)), [Some(1), Some(256)]);
-}
-
-#[test]
-fn retries_of_a_damaged_delta_leave_the_budget_for_a_snapshot() {
-    assert_eq!(update_at_damaged_mirror(4000, 5), Some(256));
-}
-
-#[test]
-fn first_failure_of_a_delta_leaves_the_budget_for_a_snapshot() {
-    assert_eq!(update_at_damaged_mirror(0, 13), Some(256), "the budget forbids the snapshot");
-}
-
-#[test]
-#[should_panic(expected = "the budget forbids the snapshot")]
-fn known_issue_867_failures_beyond_the_overdraft_leave_the_budget_for_a_snapshot() {
-    assert_eq!(update_at_damaged_mirror(-(1 << 17), 13), Some(256), "the budget forbids the snapshot");
+    assert_eq!([9, 13].map(update_at_damaged_mirror), [Some(1), Some(256)]);
 }
 
 #[test]
 fn first_update_of_a_process_replaces_a_damaged_delta_if_the_prefilter_is_a_day_behind() {
     for (issue_time, expected) in [(86_400, 1), (86_401, 256)] {
         let root = tempfile::tempdir().unwrap();
-        let (_node, checker, mut loader, _) = start_at_damaged_mirror(root.path(), issue_time);
+        let (_node, checker, mut loader) = start_at_damaged_mirror(root.path(), issue_time);
         checker.get_shared().set_needs_filter_file(true);
         loader.update_filter(&checker, || Now { time: Time(0), unix_seconds: issue_time });
         assert_eq!(checker.get_filter_number(), Some(expected), "issue_time={issue_time}");
@@ -204,8 +182,7 @@ fn update_with_faulty_delta(name_prefix: &str, apply_fault: fn(&Path)) -> (Optio
         loader.is_interrupted.store(minute % 5 == 0, std::sync::atomic::Ordering::Relaxed);
         loader.update_filter(&checker, || Now { time: Time(minute * 60_000_000_000), unix_seconds: minute * 60 });
         assert!(minute >= 10 || checker.get_filter_number() == Some(5), "minute={minute}");
-        // Only verified snapshots are left out of the stored budget.
-        has_fetched_snapshot |= loader.budget.is_some_and(|budget| budget != budget.to_stored());
+        has_fetched_snapshot |= loader.snapshot_limit.is_reached(Time(0));
     }
     (checker.get_filter_number(), has_fetched_snapshot)
 }
@@ -216,7 +193,6 @@ fn remove_file(path: &Path) {
 
 #[test]
 fn older_snapshot_replaces_a_damaged_delta_only_if_its_route_avoids_that_delta() {
-    let damage_file = |path: &Path| std::fs::write(path, vec![0; path.metadata().unwrap().len() as usize]).unwrap();
     assert_eq!(update_with_faulty_delta("6-", damage_file), (Some(9), true));
     assert_eq!(update_with_faulty_delta("9-", damage_file), (Some(5), false));
 }
