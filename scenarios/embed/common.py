@@ -26,6 +26,8 @@ BINARY_DIRECTORY = os.path.abspath(os.environ["BLINDLIST_BIN"])
 BINARY = os.path.join(BINARY_DIRECTORY, "blindlist")
 IS_CONTROL = "--control" in sys.argv
 START_TIME = time.monotonic()
+# With this option of strace, no block of the snapshot is in the page cache.
+UNCACHED_READS = "-einject=preadv2:error=EAGAIN"
 
 
 def run_test(test_function, timeout_seconds=285):

@@ -19,7 +19,9 @@ CREATE_CERTIFICATE = """openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:
 
 def search_url(scheme: str, url: str, context: ssl.SSLContext | None = None) -> str:
     try:
-        response = urllib.request.urlopen(f"{scheme}://{ADDRESS}/v5/urls:search?alt=json&urls={url}", None, 20, context=context)
+        response = urllib.request.urlopen(
+            f"{scheme}://{ADDRESS}/v5/urls:search?alt=json&urls={url}", None, 20, context=context
+        )
         return "listed" if json.load(response).get("threats") else "not_listed"
     except urllib.error.HTTPError as error:
         return f"{error.code} {error.read().decode()}"

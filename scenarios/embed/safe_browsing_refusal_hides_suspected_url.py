@@ -22,7 +22,9 @@ def send_request(port, api_version, urls):
             f"http://127.0.0.1:{port}/v4/threatMatches:find", body, {"Content-Type": "application/json"}
         )
     else:
-        request = f"http://127.0.0.1:{port}/v5/urls:search?alt=json&" + urllib.parse.urlencode({"urls": urls}, doseq=True)
+        request = f"http://127.0.0.1:{port}/v5/urls:search?alt=json&" + urllib.parse.urlencode(
+            {"urls": urls}, doseq=True
+        )
     try:
         return 200, urllib.request.urlopen(request, timeout=60).read().decode()
     except urllib.error.HTTPError as error:

@@ -12,7 +12,7 @@ import subprocess
 import threading
 import time
 
-from common import IS_CONTROL, Agent, Cluster, print_log, run_test, wait_until
+from common import IS_CONTROL, UNCACHED_READS, Agent, Cluster, print_log, run_test, wait_until
 
 STALL_SECONDS = 5 if IS_CONTROL else 12
 UNLISTED_URLS = [
@@ -45,7 +45,8 @@ def test_stall(directory: str) -> bool:
         [
             "strace",
             "-qfo/dev/null",
-            "-epread64",
+            "-epread64,preadv2",
+            UNCACHED_READS,
             f"-P{snapshot_path}",
             "-einject=pread64:delay_enter=200s:when=1",
             f"-p{agent.process.pid}",

@@ -11,7 +11,7 @@ import subprocess
 import threading
 import time
 
-from common import IS_CONTROL, Agent, Cluster, print_log, run_test, wait_until
+from common import IS_CONTROL, UNCACHED_READS, Agent, Cluster, print_log, run_test, wait_until
 
 CONNECTION_COUNT, DURATION_SECONDS = 0 if IS_CONTROL else 24, 25
 
@@ -25,7 +25,8 @@ def test_slow_disk(directory: str) -> bool:
         [
             "strace",
             "-qfo/dev/null",
-            "-epread64",
+            "-epread64,preadv2",
+            UNCACHED_READS,
             f"-P{snapshot_path}",
             "-einject=pread64:delay_enter=20ms",
             f"-p{agent.process.pid}",

@@ -9,7 +9,7 @@ import subprocess
 import threading
 import time
 
-from common import IS_CONTROL, Agent, Cluster, print_log, run_test, wait_until
+from common import IS_CONTROL, UNCACHED_READS, Agent, Cluster, print_log, run_test, wait_until
 
 EXIT_TIMEOUT_SECONDS = 25
 
@@ -21,7 +21,15 @@ def test_shutdown(directory: str) -> bool:
     [snapshot_path] = glob.glob(f"{agent.directory}/state/*/*.snapshot")
     injection = [] if IS_CONTROL else ["-einject=pread64:delay_enter=200s"]
     subprocess.Popen(
-        ["strace", "-qfo/dev/null", "-epread64", f"-P{snapshot_path}", *injection, f"-p{agent.process.pid}"]
+        [
+            "strace",
+            "-qfo/dev/null",
+            "-epread64,preadv2",
+            UNCACHED_READS,
+            f"-P{snapshot_path}",
+            *injection,
+            f"-p{agent.process.pid}",
+        ]
     )
     time.sleep(1)
     threading.Thread(target=lambda: wait_until(lambda: agent.check_url("http://news.test/"), 1), daemon=True).start()

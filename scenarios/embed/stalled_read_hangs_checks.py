@@ -1,5 +1,4 @@
 # seconds: 60
-# expected-failure: 1242
 """AVA1, CLI1, CLI6, CLI16, bug 845: while reads of the stored prefilter stall, checks get no result, not even a timeout.
 
 strace delays each read of the snapshot of a running agent. The checks of the socket and of Safe Browsing must end within the check
@@ -12,7 +11,17 @@ import sys
 import threading
 import time
 
-from common import BINARY, IS_CONTROL, Agent, Cluster, find_threat_matches, print_log, run_test, wait_until
+from common import (
+    BINARY,
+    IS_CONTROL,
+    UNCACHED_READS,
+    Agent,
+    Cluster,
+    find_threat_matches,
+    print_log,
+    run_test,
+    wait_until,
+)
 
 HAS_LINKS = "--start-without-links" not in sys.argv
 URL, RESULT_TIMEOUT_SECONDS = "http://listed-1.example/", 50
@@ -25,7 +34,8 @@ def test_stall(directory: str) -> bool:
     assert wait_until(lambda: glob.glob(f"{agent.directory}/state/*/filter.log"), 30)
     assert wait_until(lambda: agent.is_protected() or not HAS_LINKS, 30)
     [snapshot_path] = glob.glob(f"{agent.directory}/state/*/*.snapshot")
-    strace = ["strace", "-qfo", f"{directory}/strace.log", "-e", "pread64", f"-P{snapshot_path}"]
+    strace = ["strace", "-qfo", f"{directory}/strace.log", "-e", "pread64,preadv2", f"-P{snapshot_path}"]
+    strace += [UNCACHED_READS]
     strace += [] if IS_CONTROL else ["-e", "inject=pread64:delay_enter=200s"]
     if HAS_LINKS:
         subprocess.Popen([*strace, f"-p{agent.process.pid}"])
@@ -43,7 +53,7 @@ def test_stall(directory: str) -> bool:
         threading.Thread(target=lambda name=name, send=send_request: results.update({name: send()})).start()
     wait_until(lambda: len(results) == len(requests), RESULT_TIMEOUT_SECONDS)
     print_log(f"results={results}", agent.get_status())
-    return len(results) < len(requests)
+    return len(results) < len(requests) or not IS_CONTROL and results["socket"]["status"] != "refused"
 
 
 run_test(test_stall)

@@ -29,7 +29,9 @@ def test_update(directory):
     def update_during_fetch():
         with network_mutex:
             fetcher = Fetcher(None, StartFetch(start_fetch))
-            clients.append(Client(cluster.client_file, ["http://mirror.invalid/g{generation}/filters"], fetcher=fetcher))
+            clients.append(
+                Client(cluster.client_file, ["http://mirror.invalid/g{generation}/filters"], fetcher=fetcher)
+            )
             assert is_fetch_waiting.wait(10)
             if not IS_CONTROL:
                 clients[0].update_config(cluster.client_file)

@@ -29,7 +29,7 @@ impl Checker {
 
     /// Starts a check of `url`, without blocking. `events` receives exactly one final update for `check_id`.
     ///
-    /// An answer that the prefilter or the cache gives is sent before this returns, and so is
+    /// Unless the disk takes over 50 ms, an answer that the prefilter or the cache gives is sent before this returns, and so is
     /// [`Suspected`](crate::CheckUpdate::Suspected) for a match in a prefilter of any age, unless the cache of `caller`
     /// proves the match false. Text without a host, such as `mailto:` and `data:` URLs, is not listed. Text that is not
     /// exactly one URL is listed or refused.
@@ -62,15 +62,8 @@ impl Checker {
             _ => None,
         };
         let mut check = Check::new(check_id, caller, target, now.time + shared.timeout, events.clone());
-        check.mode = mode;
-        if let Some(reason) = refusal {
-            let view = lock(&shared.view).clone();
-            view.plan_check(now, &mut check);
-            check.report_suspected(now.time);
-            check.send_refusal(now.time, reason);
-        } else {
-            shared.start_check(now, check);
-        }
+        (check.mode, check.input_refusal) = (mode, refusal);
+        shared.start_check(now, check);
     }
 
     /// Withdraws the unsent lookups of a check. Its one final update is then [`Refusal::Cancelled`], unless the check
@@ -78,7 +71,11 @@ impl Checker {
     ///
     /// It applies only to checks of [`submit_check`](Self::submit_check), and to the oldest if several have `check_id`.
     pub fn cancel_check(&self, now: Now, caller: CallerId, check_id: u64) {
-        lock(&self.shared.state).queue.cancel_check(now.time, caller, check_id);
+        if !lock(&self.shared.state).queue.cancel_check(now.time, caller, check_id) {
+            self.shared
+                .reads
+                .refuse_checks(now.time, Refusal::Cancelled, 1, |check| check.is_cancellable_as(caller, check_id));
+        }
     }
 
     /// Reports a wake or a change of network to a [`Client`](crate::Client), which starts new links that nobody can tie

@@ -23,6 +23,8 @@ mod file_disk;
 mod mutex;
 mod node;
 #[cfg(feature = "system")]
+mod page_cache;
+#[cfg(feature = "system")]
 mod priority;
 mod random;
 #[cfg(feature = "simulation")]
@@ -45,6 +47,7 @@ pub use time::{Now, Time};
 pub use {
     clock::read_clock,
     driver_state::{DriverCounters, PartitionSwitch},
+    page_cache::read_page_cache,
     priority::{lower_thread_priority, pin_thread_to_next_cpu, raise_thread_priority},
     socket_driver::{DriverWaker, SocketDriver, Wakeup, create_network_poller, find_local_address},
     stream::{ClientStream, HttpProxy},

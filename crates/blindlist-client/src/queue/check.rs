@@ -9,6 +9,7 @@ use blindlist_url::{CanonicalUrl, CheckTarget, UrlDefect, hash_expression};
 use super::findings::{Findings, is_cancelled};
 use super::{Answer, FreshVersion, Hash, LookupTarget};
 use crate::versions::RUN_SLOT_COUNT;
+use crate::view::ReadMatches;
 use crate::{CallerId, CheckEvent, CheckResult, CheckUpdate, EventSink, Refusal, Suspicion};
 
 /// A check weighs one more for each this many bytes of its URL, so that the weight limit bounds memory.
@@ -42,8 +43,12 @@ pub(crate) enum CheckMode {
 /// A URL and its progress.
 pub(crate) struct Check {
     pub(super) id: u64,
-    pub(super) caller: CallerId,
+    pub caller: CallerId,
     pub mode: CheckMode,
+    /// Why the input can get no answer. It can still be suspected.
+    pub input_refusal: Option<Refusal>,
+    /// What has been read for the check, which holds for as long as the prefilter does.
+    pub read_matches: Option<ReadMatches>,
     events: Box<dyn EventSink>,
     defect: Option<UrlDefect>,
     /// `None` for text without a host, which has no expressions.
@@ -89,6 +94,8 @@ impl Check {
             id,
             caller,
             mode: CheckMode::Cancellable,
+            input_refusal: None,
+            read_matches: None,
             events: Box::new(events),
             defect,
             hashes: expressions.map(|expression| hash_expression(&expression)).collect(),
@@ -108,6 +115,10 @@ impl Check {
             filter_age: None,
             refusal: Refusal::Timeout,
         }
+    }
+
+    pub fn is_cancellable_as(&self, caller: CallerId, id: u64) -> bool {
+        self.mode == CheckMode::Cancellable && (self.caller, self.id) == (caller, id)
     }
 
     pub fn get_hashes(&self) -> &[Hash] {
@@ -195,7 +206,7 @@ impl Check {
         }
     }
 
-    pub(super) fn get_weight(&self) -> usize {
+    pub fn get_weight(&self) -> usize {
         1 + self.url.as_ref().map_or(0, |url| url.get_size() / BYTES_PER_WEIGHT)
     }
 

@@ -24,7 +24,7 @@ use crate::answered_version::AnsweredVersion;
 use crate::{CallerId, Refusal};
 
 /// The most callers with unfinished checks or a cache. An idle caller's cache makes room for a new caller.
-const MAX_CALLERS: usize = 64;
+pub(crate) const MAX_CALLERS: usize = 64;
 /// The weight that a caller may hold beyond its queue capacity, for checks that share lookups.
 const SPARE_WEIGHT: usize = 4096;
 
@@ -239,13 +239,14 @@ impl CheckQueue {
     }
 
     /// Refuses the oldest check of `caller` with `check_id`, if there is one, and withdraws its unsent lookups.
-    pub fn cancel_check(&mut self, now: Time, caller: CallerId, check_id: u64) {
-        let mut cancellable = self.checks.iter().filter(|(_, check)| check.mode == CheckMode::Cancellable);
-        let entry = cancellable.find(|(_, check)| check.caller == caller && check.id == check_id);
-        if let Some(check) = entry.map(|(&serial, _)| serial).and_then(|serial| self.remove_check(serial)) {
+    pub fn cancel_check(&mut self, now: Time, caller: CallerId, check_id: u64) -> bool {
+        let serial =
+            self.checks.iter().find(|(_, check)| check.is_cancellable_as(caller, check_id)).map(|(&serial, _)| serial);
+        if let Some(check) = serial.and_then(|serial| self.remove_check(serial)) {
             check.send_refusal(now, Refusal::Cancelled);
             self.prune_waiters();
         }
+        serial.is_some()
     }
 
     fn iter_waiting_callers(&self) -> impl Iterator<Item = (CallerId, &Caller)> {

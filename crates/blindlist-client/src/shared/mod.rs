@@ -1,6 +1,7 @@
 //! The state that the callers, the filter worker and the link thread share.
 
 mod filter_work;
+mod pending_reads;
 
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, OnceLock, Weak};
@@ -10,6 +11,7 @@ use blindlist_protocol::{Directory, KeyStatement, LinkProfile, SavedVersion, Sig
 use blindlist_runtime::{Now, Time, lock};
 use blindlist_url::MAX_EXPRESSION_COUNT;
 
+use self::pending_reads::PendingReads;
 use crate::prefilter::{ClientStore, Faults, VersionedFilter};
 use crate::protection::ProtectionMonitor;
 use crate::queue::{Check, CheckQueue, FreshVersion, SlotRate};
@@ -39,6 +41,7 @@ pub(crate) struct Shared {
     pub fetcher: OnceLock<Weak<dyn crate::Fetcher>>,
     pub store: Arc<dyn ClientStore>,
     pub filters: SharedFilters,
+    pub reads: Arc<PendingReads>,
     /// Whether the program has reported a change of network that the link thread has not handled.
     pub has_network_change: AtomicBool,
     /// Without links, returns whether the device has got another address or has been suspended since the last call.
@@ -117,6 +120,7 @@ impl Shared {
             fetcher: OnceLock::new(),
             store,
             filters: options.shared_filters.clone(),
+            reads: Arc::default(),
             has_network_change: false.into(),
             poll_network: OnceLock::new(),
             is_stopped: false.into(),
@@ -130,6 +134,7 @@ impl Shared {
 
     /// Refuses every check from `now`, and reports that protection is off.
     pub fn stop_checks(&self, now: Time) {
+        self.reads.refuse_checks(now, Refusal::Stopped, usize::MAX, |_| true);
         let QueueState { queue, protection, .. } = &mut *lock(&self.state);
         lock(&self.view).set_version(FreshVersion::default(), None, false);
         protection.set_link_state(Some(ProtectionCause::Stopped), SlotCounters::default());
@@ -166,7 +171,14 @@ impl Shared {
     pub fn start_check(&self, now: Now, mut check: Check) {
         loop {
             let view = lock(&self.view).clone();
+            if !view.load_matches(&mut check) && self.reads.client.get().is_some() {
+                return self.reads.submit_check(self, now.time, check);
+            }
             let targets = match view.plan_check(now, &mut check) {
+                _ if let Some(reason) = check.input_refusal => {
+                    check.report_suspected(now.time);
+                    return check.send_refusal(now.time, reason);
+                }
                 CheckPlan::NotListed { version } if view.answered_version.record_answer(version.number) => {
                     return check.send_answer(now.time, version);
                 }

@@ -77,6 +77,7 @@ impl Client {
         let (config, is_loader_interrupted) = (config.clone().into(), Arc::default());
         let mut client = Self { checker, config, is_loader_interrupted, threads: Vec::new(), _directory: directory };
         *lock(&shared.filter_sources) = sources;
+        shared.reads.client.get_or_init(|| (Arc::downgrade(&shared), read_clock));
         let Some(node) = node else { return client.start_without_links(file_store, fetcher) };
         let loader_flag = has_loader.then(|| Arc::clone(&client.is_loader_interrupted));
         let link = LinkTask::new(node, bind_address, proxy, daemon, loader_flag)?;

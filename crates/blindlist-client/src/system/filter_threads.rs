@@ -14,7 +14,7 @@ use super::SystemFetcher;
 use super::file_store::FileStore;
 use crate::prefilter::VersionedFilter;
 use crate::shared::{Notifier, Shared};
-use crate::{Checker, FilterLoader};
+use crate::{Checker, FilterLoader, Refusal};
 
 const RESTART_DELAY: Duration = Duration::from_secs(3);
 /// The largest random delay of a download. It hides the latency of the threads, which depends on the checks.
@@ -55,7 +55,9 @@ pub(super) fn spawn_queue_worker(shared: &Arc<Shared>) -> io::Result<JoinHandle<
             state.queue.run_deferred_work(read_clock().time);
             let deadline = state.queue.get_next_deadline();
             drop(state);
-            park_until(deadline);
+            let (reads, now) = (&thread_shared.reads, read_clock().time);
+            reads.refuse_checks(now, Refusal::Timeout, usize::MAX, |check| check.deadline <= now);
+            park_until(deadline.into_iter().chain(reads.get_next_deadline()).min());
         }
     })
 }

@@ -41,6 +41,10 @@ impl SnapshotStorage for SnapshotFile {
         Ok(self.file.metadata()?.len())
     }
 
+    fn read_cached_bytes(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        blindlist_runtime::read_page_cache(&self.file, offset, buffer)
+    }
+
     #[cfg(unix)]
     fn read_bytes(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
         std::os::unix::fs::FileExt::read_exact_at(&self.file, buffer, offset)

@@ -13,13 +13,13 @@ use std::time::Duration;
 use blindlist_protocol::*;
 use blindlist_runtime::{FileDisk, InlineExecutor, Now, SeededRandom, read_clock};
 use blindlist_server::FilterWriter;
-use blindlist_table::{FilterMatch, PopularSites, PrefilterState, Record, Table, ThreatType};
+use blindlist_table::{FilterMatch, PopularSites, PrefilterState, Record, SnapshotStorage, Table, ThreatType};
 use blindlist_url::hash_expression;
 
 use super::file_store::{FileStore, list_entries};
 use super::snapshot_file::FileOutput;
 use super::state_directory::StateDirectory;
-use crate::prefilter::{ClientStore, SnapshotOutput, VersionedFilter};
+use crate::prefilter::{ClientStore, FilterContents, Snapshot, SnapshotOutput, VersionedFilter};
 use crate::*;
 
 const RECORD_COUNT: u64 = 5000;
@@ -428,6 +428,57 @@ fn cancellation_skips_the_check_of_a_batch_with_the_same_id() {
         verified_threat_type: None,
     });
     assert_eq!([batch_events, events].map(|events| Some(events.try_recv().ok()?.update)), [None, Some(expected)]);
+}
+
+#[test]
+fn stalled_read_blocks_no_caller_and_its_checks_can_be_cancelled_time_out_or_finish() {
+    /// Has nothing in memory, and reads only while its lock is not held for writing.
+    struct StallingStorage(Arc<dyn SnapshotStorage>, Arc<std::sync::RwLock<()>>);
+    impl SnapshotStorage for StallingStorage {
+        fn get_size(&self) -> std::io::Result<u64> {
+            self.0.get_size()
+        }
+        fn read_bytes(&self, offset: u64, buffer: &mut [u8]) -> std::io::Result<()> {
+            let _guard = self.1.read();
+            self.0.read_bytes(offset, buffer)
+        }
+        fn read_cached_bytes(&self, _: u64, _: &mut [u8]) -> std::io::Result<()> {
+            Err(std::io::ErrorKind::WouldBlock.into())
+        }
+    }
+    let (fixture, stall) = (Fixture::new(1), Arc::<std::sync::RwLock<()>>::default());
+    let filter = fixture.download_filter(vec![fixture.get_source("files")]).unwrap();
+    let storage = Arc::new(StallingStorage(Arc::clone(filter.contents.filter.get_storage()), Arc::clone(&stall)));
+    let contents = FilterContents::open(&filter.version, Snapshot { id: 0, storage }, &[]).unwrap().into();
+    let (filter_sources, check_timeout) = (vec![fixture.get_source("missing")], Some(Duration::from_secs(3)));
+    let options = ClientOptions { filter_sources, check_timeout, disable_links: true, ..ClientOptions::default() };
+    let (client, (sender, events)) = (Client::start(&fixture.config, options).unwrap(), mpsc::channel());
+    client.checker().get_shared().set_first_filter(VersionedFilter { contents, ..filter });
+    let submit_check = |id| client.checker().submit_check(read_clock(), CallerId(0), id, b"7.test", &sender);
+    let receive_update = || events.recv_timeout(TIMEOUT).map(|event| (event.check_id, event.update)).unwrap();
+    let create_refusal = |reason| {
+        CheckUpdate::Final(CheckResult::Refused {
+            reason,
+            suspected: false,
+            threat_type: None,
+            verified_threat_type: None,
+        })
+    };
+
+    let guard = stall.write().unwrap();
+    (0..2).for_each(submit_check);
+    client.checker().cancel_check(read_clock(), CallerId(0), 1);
+    assert_eq!(receive_update(), (1, create_refusal(Refusal::Cancelled)));
+    assert_eq!(receive_update(), (0, create_refusal(Refusal::Timeout)));
+    submit_check(2);
+    drop(guard);
+    assert_eq!(receive_update(), (2, CheckUpdate::Suspected));
+    assert!(matches!(receive_update(), (2, CheckUpdate::Final(CheckResult::Refused { suspected: true, .. }))));
+
+    let _guard = stall.write().unwrap();
+    submit_check(3);
+    drop(client);
+    assert_eq!(receive_update(), (3, create_refusal(Refusal::Stopped)));
 }
 
 #[test]

@@ -1,5 +1,7 @@
-//! The version and the prefilter that checks are planned against. [`ListView::plan_check`] is the only reader of the
+//! The version and the prefilter that checks are planned against. Only [`ReadMatches`] reads the
 //! prefilter's contents.
+
+mod read_matches;
 
 use std::time::Duration;
 
@@ -7,6 +9,7 @@ use blindlist_protocol::{Manifest, SlotKind, VersionId};
 use blindlist_runtime::{Now, Time};
 use blindlist_table::FilterMatch;
 
+pub(crate) use self::read_matches::ReadMatches;
 use crate::answered_version::AnsweredVersion;
 use crate::prefilter::VersionedFilter;
 use crate::queue::{Check, FreshVersion, Hash, LookupTarget, PrefixMatch};
@@ -144,6 +147,14 @@ impl ListView {
         previous
     }
 
+    /// Reads the prefilter for `check` if that needs no disk. Returns false if [`plan_check`](Self::plan_check) may block.
+    pub fn load_matches(&self, check: &mut Check) -> bool {
+        let Some(filter) = &self.filter else { return true };
+        let read = check.read_matches.take().filter(|read| read.is_from(filter));
+        check.read_matches = read.or_else(|| ReadMatches::read_cached(filter, check.get_hashes()));
+        check.read_matches.is_some()
+    }
+
     /// Consults the prefilter for `check` in the view's version, and records its matches whatever its age.
     ///
     /// The link thread must not call this: a read from the disk would delay it according to the URL.
@@ -190,14 +201,12 @@ impl ListView {
     /// Returns what the prefilter states about each expression of `check`, which keeps the matches that no exception of
     /// that prefilter cancels.
     fn match_expressions(&self, check: &mut Check) -> Vec<FilterMatch> {
-        // A damaged block may hold any prefix. A repair now would show this check, so that is left to the scrub.
-        let damaged = FilterMatch::Prefix { subtable: None, threat_type: None };
-        let find_match = |hash| match &self.filter {
-            Some(filter) => filter.contents.filter.find_match(hash).unwrap_or(damaged),
-            None => FilterMatch::Absent,
+        let expressions = match (&self.filter, check.read_matches.take()) {
+            (Some(filter), Some(read)) if read.is_from(filter) => read.matches,
+            (Some(filter), _) => ReadMatches::read(filter, check.get_hashes()).matches,
+            (None, _) => vec![FilterMatch::Absent; check.get_hashes().len()],
         };
-        let (expressions, mut exception_indices) =
-            (Vec::from_iter(check.get_hashes().iter().map(find_match)), Vec::new());
+        let mut exception_indices = Vec::new();
         check.filter_matches.clear();
         for (expression_index, found) in expressions.iter().enumerate() {
             match *found {

@@ -40,6 +40,19 @@ impl Snapshot {
     }
 }
 
+/// The part of a snapshot that is in memory.
+struct CachedStorage<'a>(&'a dyn SnapshotStorage);
+
+impl SnapshotStorage for CachedStorage<'_> {
+    fn get_size(&self) -> io::Result<u64> {
+        self.0.get_size()
+    }
+
+    fn read_bytes(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        self.0.read_cached_bytes(offset, buffer)
+    }
+}
+
 /// A block of the snapshot with the toggled members applied.
 #[derive(Clone, Copy, Default)]
 struct BlockSummary {
@@ -109,13 +122,22 @@ impl LayeredPrefilter {
     /// Returns what the filter states about `hash`, or `None` if the block of the snapshot that decides
     /// it cannot be read or has changed since [`open`](Self::open).
     pub fn find_match(&self, hash: &[u8; 32]) -> Option<FilterMatch> {
+        self.find_match_in(&*self.snapshot.storage, hash)
+    }
+
+    /// Like [`find_match`](Self::find_match), and also returns `None` rather than wait for a disk.
+    pub fn find_cached_match(&self, hash: &[u8; 32]) -> Option<FilterMatch> {
+        self.find_match_in(&CachedStorage(&*self.snapshot.storage), hash)
+    }
+
+    fn find_match_in(&self, storage: &dyn SnapshotStorage, hash: &[u8; 32]) -> Option<FilterMatch> {
         if let Some(found) = self.hashes.find_match(hash) {
             return Some(found);
         }
         let SnapshotIndex { format, suffix_bits, .. } = self.snapshot.index;
         let candidates = format.get_candidate_members(hash);
         let block_index = candidates.start().unbounded_shr(suffix_bits) as usize;
-        let block = self.read_verified_block(block_index).ok()?;
+        let block = self.read_block_from(storage, block_index).ok()?;
         let toggled =
             self.get_toggled_members(block_index).iter().copied().filter(|member| candidates.contains(member));
         let members =
@@ -235,7 +257,15 @@ impl LayeredPrefilter {
 
     /// Verifies a private copy, so that no later change of the storage can reach the caller.
     fn read_verified_block(&self, block_index: usize) -> Result<Block<Vec<Word>>, PrefilterError> {
-        let block = self.snapshot.index.read_block(&*self.snapshot.storage, block_index).ok();
+        self.read_block_from(&*self.snapshot.storage, block_index)
+    }
+
+    fn read_block_from(
+        &self,
+        storage: &dyn SnapshotStorage,
+        block_index: usize,
+    ) -> Result<Block<Vec<Word>>, PrefilterError> {
+        let block = self.snapshot.index.read_block(storage, block_index).ok();
         let expected = self.blocks[block_index].snapshot_checksum;
         block.filter(|block| self.snapshot.compute_checksum(block) == expected).ok_or(PrefilterError::DamagedSnapshot)
     }

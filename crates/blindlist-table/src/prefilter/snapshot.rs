@@ -31,6 +31,11 @@ pub trait SnapshotStorage: Send + Sync {
 
     /// Fills `buffer` with the bytes from `offset`.
     fn read_bytes(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()>;
+
+    /// Like [`read_bytes`](Self::read_bytes), but fails rather than wait for a disk.
+    fn read_cached_bytes(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        self.read_bytes(offset, buffer)
+    }
 }
 
 impl<Bytes: AsRef<[u8]> + Send + Sync> SnapshotStorage for Bytes {
