@@ -67,10 +67,8 @@ fn apply_update(
     let mut states = states.collect::<Result<Vec<_>, _>>()?;
     // The transfer of `seed` may stall, and the lock of each data directory covers it.
     drop(lock);
-    if let Some(size) = update.seed_size {
-        let create_error = || ApiError::InvalidRequest("--seed needs the host's release of `init push`".into());
-        let outcomes =
-            site.store_seed_file(&update.nodes, seed, (size, update.seed_version.ok_or_else(create_error)?))?;
+    if let Some(size_and_version) = update.seed {
+        let outcomes = site.store_seed_file(&update.nodes, seed, size_and_version)?;
         states.iter_mut().zip(outcomes).for_each(|(state, outcome)| state.seed_outcome = outcome);
     }
     Ok(states)
@@ -169,8 +167,7 @@ mod tests {
                 files: [("file".into(), text)].into(),
                 nodes: Vec::new(),
                 key_mode: KeyMode::Keep,
-                seed_size: None,
-                seed_version: None,
+                seed: None,
             };
             apply_update(root.path(), &update, io::empty(), 0).map(drop)
         });

@@ -43,8 +43,8 @@ pub(super) struct HostUpdate {
     pub files: BTreeMap<PathBuf, String>,
     pub nodes: Vec<NodeId>,
     pub key_mode: KeyMode,
-    pub seed_size: Option<u64>,
-    pub seed_version: Option<ShortVersionId>,
+    /// The size and the version of the seed file that follows.
+    pub seed: Option<(u64, ShortVersionId)>,
 }
 
 /// The newest keys of a node, as its host reports them.
@@ -91,8 +91,7 @@ impl Site {
             files,
             nodes: nodes.to_vec(),
             key_mode,
-            seed_size,
-            seed_version,
+            seed: seed_size.zip(seed_version),
         });
         let states: Vec<NodeKeyState> = plan.send_request(host, &request, seed, nodes.len())?;
         for (&node, state) in nodes.iter().zip(&states) {

@@ -195,3 +195,18 @@ fn restored_site_signs_no_replaced_key_and_no_used_directory_serial() {
     }
     rehearsal.run_script("grep -x 'serial = 3' restored/a/public/a-directory.toml").expect_exit_code(0);
 }
+
+#[test]
+fn signature_for_a_replaced_publisher_host_revokes_the_lost_key() {
+    let rehearsal = Rehearsal::configure("");
+    let site = Site::new(&rehearsal.get_path("publisher/g1"));
+    let read_delegation = || site.read_delegation(NodeId::new_publisher(0)).unwrap();
+    for _ in 0..2 {
+        let lost = read_delegation();
+        let script = "rm -r publisher/g1/nodes; blindlist init push --dir publisher/g1; sign_offline publisher
+                      blindlist init push --dir publisher/g1";
+        rehearsal.run_script(script).expect_exit_code(0);
+        let statement = site.read_key_statement(Party::Publisher).unwrap();
+        assert!(statement.is_revoked(&lost) && !statement.is_revoked(&read_delegation()));
+    }
+}

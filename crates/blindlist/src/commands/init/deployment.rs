@@ -6,7 +6,7 @@ use anyhow::{Result, ensure};
 use blindlist_deploy::config::read_toml;
 use blindlist_deploy::map_in_parallel;
 use blindlist_deploy::site::{KeyMode, RootKey, Site, SiteOptions};
-use blindlist_protocol::{Party, Role};
+use blindlist_protocol::Party;
 use blindlist_runtime::read_clock;
 
 use super::pushed_seed::{check_seed_outcomes, read_seed_version};
@@ -130,9 +130,7 @@ pub fn push_site(site: &Site, arguments: PushArguments) -> Result<()> {
                 Some(time) => print_line(format_args!("{node}: installed key {key}, valid until Unix time {time}")),
                 None => print_line(format_args!("{node}: requested key {key}")),
             }?;
-            if seed_version.is_some() && matches!(node.role, Role::Store | Role::Publisher) {
-                seed_outcomes.push((*node, state.seed_outcome));
-            }
+            seed_outcomes.extend(state.seed_outcome.map(|outcome| (*node, outcome)));
         }
     }
     ensure!(

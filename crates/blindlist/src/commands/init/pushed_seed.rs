@@ -45,19 +45,17 @@ pub fn read_seed_manifest(site: &Site, path: &Path) -> Result<Manifest> {
 }
 
 /// Prints what each store and publisher did with the seed file. Fails unless they will continue from its version.
-pub fn check_seed_outcomes(outcomes: &[(NodeId, Option<SeedOutcome>)]) -> Result<()> {
+pub fn check_seed_outcomes(outcomes: &[(NodeId, SeedOutcome)]) -> Result<()> {
     let mut failures = Vec::new();
     for (node, outcome) in outcomes {
-        match outcome {
-            None => {
-                failures.push(format!("{node} may lack the seed file; upgrade its host, which does not report that"))
-            }
-            Some(outcome) if outcome.is_failure() => failures.push(format!("{node} {outcome}")),
-            Some(outcome) => print_progress(format_args!("{node} {outcome}")),
+        if outcome.is_failure() {
+            failures.push(format!("{node} {outcome}"));
+        } else {
+            print_progress(format_args!("{node} {outcome}"));
         }
     }
     ensure!(failures.is_empty(), "{} nodes did not take the seed file:\n{}", failures.len(), failures.join("\n"));
-    let has_version = |(_, outcome): &(_, _)| matches!(outcome, Some(SeedOutcome::Stored | SeedOutcome::Present));
+    let has_version = |(_, outcome): &(_, _)| matches!(outcome, SeedOutcome::Stored | SeedOutcome::Present);
     ensure!(
         outcomes.is_empty() || outcomes.iter().any(has_version),
         "no node took the seed file, since all have later versions"
