@@ -169,11 +169,12 @@ def check_answers(record, history, report):
             result["url"] == check["url"] and all(event["time"] <= end for event in check["suspected"]),
             check,
         )
-        for event in filter(list_matches, check["suspected"]):
+        for event in filter(lambda event: "version" in event, check["suspected"]):
             versions = history.list_versions(event["version"], event["time"])
+            decisions = [list(match[:2]) for version in versions for match in history.get_matches(check["url"], version)]
             report.require(
                 "ANS1 an early record is in its version",
-                any(list_matches(event)[0] in history.get_matches(check["url"], version) for version in versions),
+                [event["expression"], event["threat_type"]] in decisions,
                 check,
             )
         # The agent's statuses just before the check and just after its submission.
@@ -814,8 +815,8 @@ def plant_faults(directory):
         "a wrong early record": (
             "ANS1 an early",
             lambda state: next(
-                event for check in state["record"]["checks"] for event in check["suspected"] if event.get("matches")
-            )["matches"][0].update(detail="other"),
+                event for check in state["record"]["checks"] for event in check["suspected"] if "version" in event
+            ).update(expression="other.example/"),
         ),
         "an unsaved version": ("ANS3", lambda state: get_result(state, "not_listed").update(version=9999)),
         "the previous version": (

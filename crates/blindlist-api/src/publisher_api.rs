@@ -241,6 +241,16 @@ pub fn publish_changes(
     changes: &[Change],
     options: PublishOptions,
 ) -> Result<PublishReport, ApiError> {
+    publish_with_expressions(socket_path, changes, &[], options)
+}
+
+/// Like [`publish_changes`]. `expressions[i]` is that of `changes[i]`, or empty. An exception needs its expression.
+pub fn publish_with_expressions(
+    socket_path: &Path,
+    changes: &[Change],
+    expressions: &[Box<str>],
+    options: PublishOptions,
+) -> Result<PublishReport, ApiError> {
     let PublishOptions { replace, dry_run, accept_size, size_overrides, hold_popular_sites, timeout } = options;
     let change_count = changes.len() as u64;
     let guard = (accept_size || size_overrides.is_some()).then(|| GuardInput {
@@ -248,9 +258,16 @@ pub fn publish_changes(
         size_overrides,
         ..GuardInput::default()
     });
-    let header =
-        RequestHeader { replace, dry_run, change_count, hold_popular_sites, guard, ..RequestHeader::default() };
-    let publication = Publication { header: &header, audit_note: None, changes, expressions: &[], state: &[] };
+    let header = RequestHeader {
+        replace,
+        dry_run,
+        change_count,
+        hold_popular_sites,
+        guard,
+        expressions: !expressions.is_empty(),
+        ..RequestHeader::default()
+    };
+    let publication = Publication { header: &header, audit_note: None, changes, expressions, state: &[] };
     let PublicationResult { report, omissions } = send_publication(socket_path, &publication, timeout)?;
     let allowlisted = omissions.allowlisted.first().map(|expression| format!("{expression} is on the allowlist"));
     let cause = omissions.held.first().map(ToString::to_string).or(allowlisted);

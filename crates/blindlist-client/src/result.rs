@@ -220,6 +220,8 @@ impl CheckResult {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum CheckUpdate {
     /// A prefilter of any age matched, with the [`CheckEvent::threat_type`]. The final result follows.
+    ///
+    /// It also precedes the refusal of a check that has found a threat record, and has not ruled out an exception.
     Suspected,
     /// The verified decision of a check whose other lookups are unfinished: the URL is listed, whatever the exceptions of
     /// `version`. The final result follows, with all matches of one version, which may be a later one.

@@ -127,12 +127,15 @@ static void test_asynchronous_check(const BlindlistClient *client, bool has_filt
     BlindlistEvent *provisional = NULL;
     EXPECT(blindlist_receive_event(client, 0, &provisional) == BLINDLIST_CODE_OK);
     EXPECT(provisional->check_id == 77 && provisional->verdict == BLINDLIST_VERDICT_SUSPECTED);
+    EXPECT(provisional->threat_type == BLINDLIST_THREAT_TYPE_PHISHING);
+    EXPECT(provisional->verified_threat_type == BLINDLIST_THREAT_TYPE_NONE);
     blindlist_free_event(provisional);
   }
   BlindlistEvent *event = receive_event(client);
   // The record is provisional if it arrives before the answers of the URL's other expressions.
   if (!has_filter && event->verdict == BLINDLIST_VERDICT_SUSPECTED) {
     EXPECT(event->check_id == 77 && event->is_suspected && event->version > 0 && event->match_count == 1);
+    EXPECT(event->verified_threat_type == BLINDLIST_THREAT_TYPE_PHISHING && event->matches[0].detail.size == 0);
     blindlist_free_event(event);
     event = receive_event(client);
   }
@@ -230,6 +233,7 @@ static void test_client_without_links(const char *filter_source) {
     BlindlistEvent *event = NULL;
     EXPECT(blindlist_check_url(client, 0, url, strlen(url), &event) == BLINDLIST_CODE_OK);
     EXPECT(event->refusal == BLINDLIST_REFUSAL_LINKS_DISABLED && event->is_suspected == is_listed);
+    EXPECT(event->threat_type == (is_listed ? BLINDLIST_THREAT_TYPE_PHISHING : BLINDLIST_THREAT_TYPE_NONE));
     blindlist_free_event(event);
   }
   blindlist_stop_client(client);

@@ -9,7 +9,7 @@ use std::thread::{self, ScopedJoinHandle};
 use std::time::Duration;
 
 use blindlist_api::ApiError;
-use blindlist_api::publisher_api::{PublishOptions, PublishReport, publish_changes};
+use blindlist_api::publisher_api::{PublishOptions, PublishReport, publish_changes, publish_with_expressions};
 use blindlist_launcher::synthetic::create_synthetic_record;
 use blindlist_protocol::{MIN_RESTORE_DISTANCE, is_start_number};
 use blindlist_runtime::{Time, read_clock};
@@ -39,6 +39,8 @@ pub(crate) struct VersionRecord {
 pub(crate) struct Updater {
     socket_path: PathBuf,
     options: PublishOptions,
+    /// The expression of every exception that is published, by hash.
+    exceptions: BTreeMap<[u8; 32], Box<str>>,
     /// The newest saved update.
     step: u64,
     /// The newest update whose publication has begun.
@@ -54,11 +56,13 @@ impl Updater {
         socket_path: PathBuf,
         step: u64,
         list: Option<&[Change]>,
+        exceptions: BTreeMap<[u8; 32], Box<str>>,
         options: PublishOptions,
         timeout: Duration,
         interrupt: &AtomicBool,
     ) -> Result<Self, LoadError> {
-        let mut updater = Self { socket_path, options, step, started_step: step, versions: BTreeMap::new() };
+        let mut updater =
+            Self { socket_path, options, exceptions, step, started_step: step, versions: BTreeMap::new() };
         let deadline = read_clock().time + timeout;
         if list.is_some() {
             updater.check_list_is_synthetic(deadline, interrupt)?;
@@ -193,7 +197,11 @@ impl Updater {
         stop: &AtomicBool,
     ) -> Result<PublishReport, LoadError> {
         let ((sender, receiver), socket_path) = (mpsc::channel(), self.socket_path.clone());
-        thread::spawn(move || sender.send(publish_changes(&socket_path, &changes, options)).is_ok());
+        let get_expression = |change: &Change| self.exceptions.get(&change.hash()).cloned().unwrap_or_default();
+        let expressions = Vec::from_iter(changes.iter().filter(|_| !self.exceptions.is_empty()).map(get_expression));
+        thread::spawn(move || {
+            sender.send(publish_with_expressions(&socket_path, &changes, &expressions, options)).is_ok()
+        });
         loop {
             match receiver.recv_timeout(RETRY_INTERVAL) {
                 Ok(result) => return Ok(result?),

@@ -45,7 +45,7 @@ fn create_history() -> Vec<Value> {
         json!({"status": "not_listed", "version": 2}),
         json!({"status": "listed", "version": 1, "matches": [create_match("gone.example/", "other", "")]}),
         json!({"status": "not_listed", "version": 2}),
-        json!({"status": "refused", "reason": "timeout", "suspected": true, "suspected_ms": 8000.1}),
+        json!({"status": "refused", "reason": "timeout", "suspected": true, "threat_type": "malware", "suspected_ms": 8000.1}),
     ];
     let lookups = results.into_iter().zip(FILES[3].1.lines()).enumerate().map(|(index, (mut event, row))| {
         let fields: Vec<_> = row.split(',').collect();
@@ -90,7 +90,7 @@ fn find_violations(
 fn each_tampered_history_fails_its_own_check() {
     use Violation::*;
     type Tamper = fn(&mut Vec<Value>);
-    let cases: [(&[Violation], Tamper); 23] = [
+    let cases: [(&[Violation], Tamper); 26] = [
         (&[], |_| {}),
         (&[WrongAnswer], |events| events[0]["matches"][0]["detail"] = json!("new")),
         (&[WrongAnswer], |events| events[0]["matches"][0]["threat_type"] = json!("other")),
@@ -109,6 +109,9 @@ fn each_tampered_history_fails_its_own_check() {
         (&[MalformedResult], |events| events[6]["reason"] = json!("")),
         (&[MalformedResult], |events| events[6]["version"] = json!(2)),
         (&[MalformedResult], |events| events[6]["suspected"] = json!(false)),
+        (&[MalformedResult], |events| events[6]["threat_type"] = Value::Null),
+        (&[MalformedResult], |events| events[6]["verified_threat_type"] = json!("phishing")),
+        (&[WrongAnswer], |events| events[6]["threat_type"] = json!("unwanted")),
         (&[MalformedResult], |events| events[3]["url"] = json!("http://other.example/")),
         (&[MalformedResult], |events| events[3]["start_ms"] = json!(2100)),
         (&[MalformedResult], |events| events[3]["version"] = Value::Null),
@@ -158,5 +161,37 @@ fn every_version_must_export_whole_from_both_operators() {
             _ => Ok(export_version(version)),
         };
         assert_eq!(find_violations(&create_history(), &VerifyOptions::default(), false, Some(&export)), expected);
+    }
+}
+
+#[test]
+fn ignored_or_overapplied_exception_is_a_wrong_answer() {
+    let list = r#"{"url":"v.example/","threat_type":"malware"}
+                  {"url":"v.example/kit/","threat_type":"phishing"}
+                  {"url":"www.v.example/","exception":true}
+                  {"url":"v.example/allowed/","exception":true}"#;
+    let (host, kit) = (create_match("v.example/", "malware", ""), create_match("v.example/kit/", "phishing", ""));
+    for (url, right, wrong) in [
+        ("http://www.v.example/page", vec![], vec![&host]),
+        ("http://www.v.example/kit/page", vec![&kit], vec![]),
+        ("http://www.v.example/kit/page", vec![&kit], vec![&kit, &host]),
+        ("http://v.example/a/..%2Fallowed/page", vec![&host], vec![]),
+    ] {
+        let directory = tempfile::tempdir().unwrap();
+        for (name, text) in [FILES[0], ("list.jsonl", list), ("lookups.csv", &format!("0,0,{url}\n"))] {
+            fs::write(directory.path().join(name), text).unwrap();
+        }
+        let (workload, paths) = (Workload::read(directory.path()).unwrap(), [directory.path().join("history")]);
+        for (matches, expected) in [(right, vec![]), (wrong, vec![Violation::WrongAnswer])] {
+            let status = if matches.is_empty() { "not_listed" } else { "listed" };
+            let saved = json!({"event": "saved", "version": 1, "source": "list.jsonl", "time_ms": 0});
+            let lookup = json!({
+                "event": "lookup", "lookup_index": 0, "start_ms": 0, "end_ms": 1, "url": url, "status": status,
+                "version": 1, "matches": matches,
+            });
+            fs::write(&paths[0], format!("{saved}\n{lookup}\n")).unwrap();
+            let report = verify_history(&workload, &paths, &VerifyOptions::default(), false, None).unwrap();
+            assert_eq!(Vec::from_iter(report.violations.into_keys()), expected, "{lookup}");
+        }
     }
 }

@@ -150,7 +150,7 @@ check_planted_bug missing-suspected blindlist-client/src/queue/mod.rs \
     'check.report_suspected(now);' 'if targets.is_some() { check.report_suspected(now); }' \
     every_seed_keeps 'was not suspected at once'
 check_planted_bug wrong-suspected blindlist-client/src/queue/check.rs \
-    '!self.filter_matches.is_empty() && ' '' \
+    'if !self.filter_matches.is_empty() {' 'if true {' \
     every_seed_keeps 'suspected without a match'
 check_planted_bug missing-first-match blindlist-client/src/queue/mod.rs \
     'check.report_first_match(now, version);' '' \

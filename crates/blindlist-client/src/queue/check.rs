@@ -153,9 +153,8 @@ impl Check {
 
     /// Sends [`CheckUpdate::Suspected`] for a match of the prefilter, unless the check has sent a provisional update.
     pub fn report_suspected(&mut self, now: Time) {
-        if !self.filter_matches.is_empty() && !self.suspicion.is_suspected {
-            self.suspicion = Suspicion::new(self.filter_matches.iter().find_map(|found| found.threat_type));
-            self.send_update(now, None, self.suspicion.threat_type, CheckUpdate::Suspected);
+        if !self.filter_matches.is_empty() {
+            self.send_suspicion(now, self.filter_matches.iter().find_map(|found| found.threat_type));
         }
     }
 
@@ -170,14 +169,28 @@ impl Check {
         }
     }
 
-    pub fn send_refusal(self, now: Time, mut reason: Refusal) {
+    pub fn send_refusal(mut self, now: Time, mut reason: Refusal) {
         if let Refusal::NoFreshVersion { filter_age } | Refusal::LinksDisabled { filter_age } = &mut reason {
             *filter_age = self.filter_age.map(|FilterAge { time, age }| age + (now - time));
         }
-        let found =
-            self.found_threat_type.map_or_else(Suspicion::default, |threat_type| Suspicion::new(Some(threat_type)));
-        let suspicion = self.suspicion.merge(found);
-        self.send_update(now, None, suspicion.threat_type, CheckUpdate::Final(suspicion.into_refusal(reason)));
+        // The lookups that could have found an exception for this record will not finish.
+        if self.found_threat_type.is_some() {
+            self.send_suspicion(now, self.found_threat_type);
+        }
+        self.send_update(
+            now,
+            None,
+            self.suspicion.threat_type,
+            CheckUpdate::Final(self.suspicion.into_refusal(reason)),
+        );
+    }
+
+    /// Sends [`CheckUpdate::Suspected`], unless the check has sent a provisional update.
+    fn send_suspicion(&mut self, now: Time, threat_type: Option<ThreatType>) {
+        if !self.suspicion.is_suspected {
+            self.suspicion = Suspicion::new(threat_type);
+            self.send_update(now, None, threat_type, CheckUpdate::Suspected);
+        }
     }
 
     /// Keeps the first, most specific `capacity` of `targets` if the prefilter matches them all. More specific cached records count.

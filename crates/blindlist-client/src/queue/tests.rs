@@ -523,6 +523,7 @@ fn record_that_an_unanswered_lookup_could_cancel_is_no_decision() {
     answer_from(&mut fixture, &lookups[1..], &[("v.test/", ThreatType::Phishing.into())]);
     assert_eq!(fixture.receiver.try_iter().count(), 0);
     fixture.queue.expire_checks(fixture.now + TIMEOUT);
+    assert_eq!(fixture.receiver.try_recv().unwrap().update, CheckUpdate::Suspected);
     assert_eq!(
         fixture.take_results(),
         [(0, Suspicion::new(Some(ThreatType::Phishing)).into_refusal(Refusal::Timeout))]

@@ -106,7 +106,15 @@ pub fn run_load(options: &LoadOptions, interrupt: &AtomicBool) -> Result<LoadSum
     let mut streams = create_streams(options, &step)?;
 
     let connect = |socket_path| {
-        Updater::connect(socket_path, initial_step, None, Default::default(), run.get_timeout(), interrupt)
+        Updater::connect(
+            socket_path,
+            initial_step,
+            None,
+            Default::default(),
+            Default::default(),
+            run.get_timeout(),
+            interrupt,
+        )
     };
     let mut updater = run.publisher_socket.clone().map(connect).transpose()?;
     if let Some(updater) = updater.as_ref().filter(|_| update_count > 0) {

@@ -23,7 +23,11 @@ pub(super) fn start_cluster(
     let cluster_options = ClusterOptions {
         base_port: options.base_port,
         has_agent: false,
-        initial_list: InitialList::Changes(workload.sources[0].changes.clone(), Vec::new()),
+        // A seed file has no expressions, so a list with exceptions is published once the cluster runs.
+        initial_list: InitialList::Changes(
+            if workload.sources[0].exceptions.is_empty() { workload.sources[0].changes.clone() } else { Vec::new() },
+            Vec::new(),
+        ),
         ..ClusterOptions::default()
     };
     tracing::info!("starting a cluster in {}", directory.display());

@@ -130,13 +130,16 @@ pub fn run_replay(
     // The pool validates the client configuration, so it starts before the updater replaces the list.
     let mut pool = SessionPool::new(&config, clients.len(), &run)?;
     pool.create_session_starter()(clients.len());
-    let list = cluster.is_none().then_some(&workload.sources[0].changes[..]);
+    let list =
+        (cluster.is_none() || !workload.sources[0].exceptions.is_empty()).then_some(&workload.sources[0].changes[..]);
     let overrides = PublishOptions {
         size_overrides: Some(SizeOverrides { allow_shrink: options.allow_shrink, allow_growth: options.allow_growth }),
         hold_popular_sites: cluster.is_none(),
         ..PublishOptions::default()
     };
-    let connect = |socket_path| Updater::connect(socket_path, 0, list, overrides, run.get_timeout(), interrupt);
+    let exceptions = workload.sources.iter().flat_map(|source| source.exceptions.clone()).collect();
+    let connect =
+        |socket_path| Updater::connect(socket_path, 0, list, exceptions, overrides, run.get_timeout(), interrupt);
     let updater = run.publisher_socket.clone().map(connect).transpose()?;
     let min_version = updater.as_ref().and_then(Updater::get_newest_version).unwrap_or(1);
     pool.wait_until_ready(min_version, None, &run, interrupt)?;

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use blindlist_table::{Record, RecordKind};
 use blindlist_url::{CanonicalUrl, UrlError, hash_expression};
 
 use super::Violation;
@@ -41,6 +42,11 @@ impl AnswerChecker<'_> {
         if let Some(defect) = self.find_defect(event) {
             report(Violation::MalformedResult, defect.to_owned());
         }
+        if let Some(threat_type) =
+            event.threat_type.as_ref().filter(|threat_type| !self.is_type_possible(&event.url, threat_type))
+        {
+            report(Violation::WrongAnswer, format!("suspected of {threat_type}, which none of its entries ever had"));
+        }
         let version = event.version.filter(|_| event.status != Status::Refused);
         let mut staleness_ms = 0.0;
         if let Some(version) = version {
@@ -78,6 +84,11 @@ impl AnswerChecker<'_> {
                 "a refusal has a version or matches",
             ),
             (is_refused && event.suspected_ms.is_some() && !event.suspected, "a refusal has lost its suspected flag"),
+            (event.suspected != event.threat_type.is_some(), "only one of suspected and threat_type is set"),
+            (
+                event.verified_threat_type.is_some() && event.verified_threat_type != event.threat_type,
+                "verified_threat_type differs from threat_type",
+            ),
             (!is_refused && event.version.is_none(), "an answer has no version"),
         ];
         defects.into_iter().find_map(|(is_present, defect)| is_present.then_some(defect))
@@ -94,19 +105,19 @@ impl AnswerChecker<'_> {
         if event.end_ms < source.offset.as_secs_f64() * 1000.0 {
             report(Violation::UnsavedVersion, format!("version {version} was used before {} was due", source.name));
         }
-        let expressions = match CanonicalUrl::parse(event.url.as_bytes()) {
-            Ok(url) => url.get_expressions(),
-            Err(UrlError::NoHost) => Vec::new(),
+        let url = match CanonicalUrl::parse(event.url.as_bytes()) {
+            Ok(url) => Some(url),
+            Err(UrlError::NoHost) => None,
             Err(error) => return report(Violation::WrongAnswer, format!("expected a refusal: {error}")),
         };
         let mut actual: Vec<_> =
-            event.matches.iter().map(|found| (&*found.expression, &*found.threat_type, &*found.detail)).collect();
+            event.matches.iter().map(|found| (found.expression.clone(), &*found.threat_type, &*found.detail)).collect();
         actual.sort_unstable();
         let is_status_consistent = actual.is_empty() == (event.status == Status::NotListed);
-        let expected = self.find_matches(&expressions, source_indices.start);
+        let expected = self.find_matches(url.as_ref(), source_indices.start);
         source_indices.next();
         let is_exact =
-            actual == expected || source_indices.any(|index| actual == self.find_matches(&expressions, index));
+            actual == expected || source_indices.any(|index| actual == self.find_matches(url.as_ref(), index));
         if !is_status_consistent || !is_exact {
             let status = event.status;
             report(
@@ -116,14 +127,46 @@ impl AnswerChecker<'_> {
         }
     }
 
-    /// Returns the expression, threat type and detail of each match, sorted.
-    fn find_matches<'a>(&'a self, expressions: &'a [String], source_index: usize) -> Vec<(&'a str, &'a str, &'a str)> {
-        let matches = expressions.iter().filter_map(|expression| {
-            let record = self.model.find_record(&hash_expression(expression), source_index)?;
-            Some((expression.as_str(), record.threat_type()?.as_str(), record.detail()))
-        });
-        let mut matches: Vec<_> = matches.collect();
+    /// Returns the expression, threat type and detail of each entry that lists `url` and that no exception cancels, sorted.
+    fn find_matches(&self, url: Option<&CanonicalUrl>, source_index: usize) -> Vec<(String, &str, &str)> {
+        let Some(url) = url else { return Vec::new() };
+        let find_record = |expression: String| {
+            Some((self.model.find_record(&hash_expression(&expression), source_index)?, expression))
+        };
+        let (mut exceptions, entries): (Vec<_>, Vec<_>) = url
+            .get_expressions()
+            .into_iter()
+            .filter_map(find_record)
+            .partition(|(record, _)| record.kind() == RecordKind::Exception);
+        // Only the two readings of a path are taken from the product: every expression covers itself.
+        exceptions.retain(|(_, exception)| url.is_entry_cancelled(exception, exception));
+        let is_cancelled = |entry: &str| exceptions.iter().any(|(_, exception)| is_covering(entry, exception));
+        let entries = entries.into_iter().filter(|(_, entry)| !is_cancelled(entry));
+        let mut matches: Vec<_> = entries
+            .filter_map(|(record, entry)| Some((entry, record.threat_type()?.as_str(), record.detail())))
+            .collect();
         matches.sort_unstable();
         matches
     }
+
+    /// Returns whether `threat_type` is that of an entry for `url` in some source, or no source has such an entry.
+    ///
+    /// A prefilter may have any age, and a chance match has the type of another record.
+    fn is_type_possible(&self, url: &str, threat_type: &str) -> bool {
+        let expressions = CanonicalUrl::parse(url.as_bytes()).map(|url| url.get_expressions()).unwrap_or_default();
+        let list_records = |expression: &String| {
+            let hash = hash_expression(expression);
+            (0..self.workload.sources.len()).filter_map(move |index| self.model.find_record(&hash, index))
+        };
+        let mut types = expressions.iter().flat_map(list_records).filter_map(Record::threat_type).peekable();
+        types.peek().is_none() || types.any(|other| other.as_str() == threat_type)
+    }
+}
+
+/// Returns whether `entry` covers `exception`. Both are expressions of one URL.
+fn is_covering(entry: &str, exception: &str) -> bool {
+    let parts = entry.split_once('/').zip(exception.split_once('/'));
+    parts.is_some_and(|((host, path), (other_host, other_path))| {
+        other_host.ends_with(host) && other_path.starts_with(path)
+    })
 }

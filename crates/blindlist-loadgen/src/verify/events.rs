@@ -40,6 +40,8 @@ pub(super) struct LookupEvent {
     pub reason: Option<String>,
     #[serde(default)]
     pub suspected: bool,
+    pub threat_type: Option<String>,
+    pub verified_threat_type: Option<String>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]

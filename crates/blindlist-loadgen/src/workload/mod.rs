@@ -3,12 +3,13 @@
 mod generate;
 mod rows;
 
+use std::collections::BTreeMap;
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use blindlist_feed::{ImportMode, ImportOptions, import_files};
-use blindlist_table::Change;
+use blindlist_feed::{Exception, ImportMode, ImportOptions, import_files};
+use blindlist_table::{Change, Record, RecordKind};
 use serde::{Deserialize, Serialize};
 
 pub use self::generate::{WorkloadOptions, write_workload};
@@ -64,6 +65,14 @@ pub struct Source {
     pub offset: Duration,
     /// One change per hash, in ascending hash order.
     pub changes: Vec<Change>,
+    /// The expression of each exception among `changes`, by hash.
+    pub exceptions: BTreeMap<[u8; 32], Box<str>>,
+}
+
+impl Source {
+    fn find_change(&self, hash: &[u8; 32]) -> Option<&Change> {
+        Some(&self.changes[self.changes.binary_search_by_key(hash, Change::hash).ok()?])
+    }
 }
 
 /// A parsed workload directory.
@@ -83,10 +92,9 @@ impl Workload {
     pub fn read(directory: &Path) -> Result<Self, LoadError> {
         let settings = read_settings(&directory.join(SETTINGS_FILE))?;
         let names = [(Duration::ZERO, LIST_FILE.to_owned())].into_iter().chain(list_updates(directory)?);
-        let sources = names.map(|(offset, name)| {
-            Ok(Source { changes: read_changes(directory.join(&name), settings.max_records)?, name, offset })
-        });
-        let sources = sources.collect::<Result<_, LoadError>>()?;
+        let sources = names.map(|(offset, name)| read_source(directory, name, offset, settings.max_records));
+        let sources: Vec<_> = sources.collect::<Result<_, LoadError>>()?;
+        check_exceptions(&sources)?;
         let lookups = rows::read_lookups(&directory.join(LOOKUP_FILE), settings.client_count)?;
         let fault_path = directory.join(FAULT_FILE);
         let faults = if fault_path.exists() { rows::read_faults(&fault_path)? } else { Vec::new() };
@@ -149,12 +157,40 @@ fn list_updates(directory: &Path) -> Result<Vec<(Duration, String)>, LoadError> 
 }
 
 /// A line that `publish` would skip is an error here, because lookups may depend on it.
-fn read_changes(path: PathBuf, max_records: Option<u64>) -> Result<Vec<Change>, LoadError> {
+fn read_source(
+    directory: &Path,
+    name: String,
+    offset: Duration,
+    max_records: Option<u64>,
+) -> Result<Source, LoadError> {
     let defaults = ImportOptions::new(ImportMode::Update, max_records.unwrap_or(u64::from(u32::MAX)));
     let options = ImportOptions { allow_empty: true, allow_public_suffixes: true, ..defaults };
-    let import = import_files(&[path], &options, &|_| {})?;
-    match import.skipped.first() {
-        Some(skipped) => Err(LoadError::invalid_line(&skipped.file, skipped.line, skipped.reason)),
-        None => Ok(import.changes),
+    let import = import_files(&[directory.join(&name)], &options, &|_| {})?;
+    if let Some(skipped) = import.skipped.first() {
+        return Err(LoadError::invalid_line(&skipped.file, skipped.line, skipped.reason));
     }
+    let (mut changes, mut exceptions) = (import.changes, BTreeMap::new());
+    for Exception { hash, expression } in import.exceptions {
+        changes.push(Change::Upsert(Record::new(hash, RecordKind::Exception, "").expect("the detail is empty")));
+        exceptions.insert(hash, expression);
+    }
+    changes.sort_by_key(Change::hash);
+    Ok(Source { name, offset, changes, exceptions })
+}
+
+/// Fails if an exception has the expression of a listed entry, which the publisher would keep in its place.
+fn check_exceptions(sources: &[Source]) -> Result<(), LoadError> {
+    for (index, source) in sources.iter().enumerate() {
+        for (hash, expression) in &source.exceptions {
+            let previous = sources[..index].iter().rev().find_map(|earlier| earlier.find_change(hash));
+            check_input(
+                !matches!(previous, Some(Change::Upsert(record)) if record.threat_type().is_some()),
+                format_args!(
+                    "{}: the exception {expression} is a listed entry; delete that in an earlier update",
+                    source.name
+                ),
+            )?;
+        }
+    }
+    Ok(())
 }

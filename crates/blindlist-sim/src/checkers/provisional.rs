@@ -27,6 +27,11 @@ pub(crate) fn check_provisional_results(
             )?;
             require(provisional.threat_type == Some(found.threat_type), "had a first match with two threat types")?;
             require(index + 1 == updates.len(), "had a provisional result after its first match")?;
+        } else if updates.len() == 1
+            && matches!(result, CheckResult::Refused { .. })
+            && provisional.threat_type.is_some_and(|threat_type| has_record(ledger, url, threat_type))
+        {
+            // The check has found a record, and was refused before it had ruled out an exception.
         } else {
             // The prefilter may have advanced between the submission and the update.
             let filter_numbers = || check.filter_number.into_iter().chain(provisional.filter_number);
@@ -58,11 +63,8 @@ pub(crate) fn check_provisional_results(
             let reported_type = updates.last().and_then(|last| last.threat_type);
             let decided_type = reported_type.filter(|_| has_first_match);
             require(*verified_threat_type == decided_type, "has a wrong verified_threat_type")?;
-            // A record that an unanswered lookup might have cancelled is suspected without an update.
-            let is_found =
-                !has_first_match && threat_type.is_some_and(|threat_type| has_record(ledger, url, threat_type));
-            require(*threat_type == reported_type || is_found, "was refused with a wrong threat_type")?;
-            require(*suspected == threat_type.is_some(), "has a wrong suspected flag")
+            require(*threat_type == reported_type, "was refused with a wrong threat_type")?;
+            require(*suspected != updates.is_empty(), "has a wrong suspected flag")
         }
         // Without the version's prefilter, the last lookup may be the one that rules out an exception.
         CheckResult::Listed { matches, version }

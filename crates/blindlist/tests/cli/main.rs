@@ -3,6 +3,7 @@
 mod agent_memory;
 mod backups;
 mod bad_input;
+mod exceptions;
 mod extension;
 mod faults;
 mod feeds;

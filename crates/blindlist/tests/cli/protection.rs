@@ -17,7 +17,7 @@ use crate::harness::{Fixture, TIMEOUT, wait_until};
 const WATCH_COMMAND: &[u8] = b"{\"command\":\"watch_status\"}\n";
 
 /// Restarts the agent with the configuration that `edit_config` returns.
-fn restart_agent(fixture: &Fixture, edit_config: impl Fn(String) -> String) {
+pub fn restart_agent(fixture: &Fixture, edit_config: impl Fn(String) -> String) {
     let cluster = fixture.open_cluster();
     let config_path = cluster.get_config_path(ProcessName::Agent);
     cluster.kill_process(ProcessName::Agent).unwrap();
@@ -25,7 +25,7 @@ fn restart_agent(fixture: &Fixture, edit_config: impl Fn(String) -> String) {
     fixture.run("cluster start agent").expect_exit_code(0);
 }
 
-fn get_agent_details(fixture: &Fixture) -> Value {
+pub fn get_agent_details(fixture: &Fixture) -> Value {
     let report = fixture.open_cluster().get_process_status(ProcessName::Agent).unwrap().report;
     report.map(|report| serde_json::json!(report.details)).unwrap_or_default()
 }

@@ -86,6 +86,31 @@ fn replay_with_a_prefilter_keeps_the_promises_and_records_provisional_results() 
 }
 
 #[test]
+fn replay_publishes_and_verifies_exceptions() {
+    let fixture = Fixture::new();
+    let list = r#"{"url":"v.example/","threat_type":"malware"}
+                  {"url":"v.example/allowed","exception":true}
+                  {"url":"uncovered.example/","exception":true}"#;
+    let update = r#"{"op":"delete","url":"v.example/allowed"}
+                    {"url":"v.example/later","exception":true}"#;
+    let lookups = [0, 6000].map(|offset| format!("{offset},0,v.example/allowed\n{offset},0,v.example/later\n"));
+    fs::create_dir_all(fixture.root.path().join("w/updates")).unwrap();
+    fixture.write_file("w/workload.json", r#"{"client_count":1,"slots_per_tick":64,"max_records":100}"#);
+    fixture.write_file("w/list.jsonl", list);
+    fixture.write_file("w/updates/2000.jsonl", update);
+    fixture.write_file("w/lookups.csv", lookups.concat());
+    run_for_summary(&fixture, &format!("replay w --history h.jsonl {LIMITS}"));
+    let mut events = read_events(&fixture, "h.jsonl");
+    events.retain(|event| event["event"] == "lookup");
+    events.sort_by_key(|event| event["lookup_index"].as_u64());
+    let statuses = Vec::from_iter(events.iter().map(|event| &event["status"]));
+    assert_eq!(statuses, ["not_listed", "listed", "listed", "not_listed"]);
+
+    fixture.write_file("w/updates/3000.jsonl", r#"{"url":"v.example/","exception":true}"#);
+    run_local(&fixture, "replay w --history other.jsonl").expect_error("the exception v.example/ is a listed entry");
+}
+
+#[test]
 fn replay_records_versions_without_changes() {
     let fixture = Fixture::new();
     run_local(&fixture, &format!("{SMALL_WORKLOAD} --duration-ms 8000 --rate 10 --update-interval-ms 4000"))
