@@ -176,11 +176,8 @@ export function connectAgent() {
  * @returns {Promise<Verdict>}
  */
 export function checkUrl(url, { name, isNavigation }, onUpdate = () => {}, tabId = undefined) {
-  // The fragment is not part of any expression, and a URL that is cut here still exceeds the limit.
-  url = url
-    .split("#", 1)[0]
-    .replace(/^ws/, "http")
-    .slice(0, MAX_URL_LENGTH + 1);
+  // A URL that is cut here still exceeds the limit.
+  url = url.replace(/^ws/, "http").slice(0, MAX_URL_LENGTH + 1);
   const connection = isNavigation ? navigationConnection : resourceConnection;
   return new Promise((resolve) =>
     connection.submitCheck({ url, caller: name, tabId, resolve, onUpdate, heartbeatCount: 0 }),

@@ -69,8 +69,11 @@ chrome.webNavigation.onCommitted.addListener(({ tabId, frameId, url }) => {
   if (/^https?:/.test(url)) void checkDocument(tabId, url, getDocumentCaller(url));
 });
 
-// A page can change its URL faster than the agent answers, so only the latest one waits.
-chrome.webNavigation.onHistoryStateUpdated.addListener(async ({ tabId, frameId, url }) => {
+/**
+ * A page can change its URL faster than the agent answers, so only the latest one waits.
+ * @param {{ tabId: number, frameId: number, url: string }} details
+ */
+async function checkChangedUrl({ tabId, frameId, url }) {
   if (frameId !== 0) return;
   const isChecking = historyUrls.has(tabId);
   historyUrls.set(tabId, url);
@@ -79,7 +82,10 @@ chrome.webNavigation.onHistoryStateUpdated.addListener(async ({ tabId, frameId, 
     await checkDocument(tabId, (checkedUrl = url), getDocumentCaller(url)).catch(console.error);
   }
   historyUrls.delete(tabId);
-}, DOCUMENT_FILTER);
+}
+
+chrome.webNavigation.onHistoryStateUpdated.addListener(checkChangedUrl, DOCUMENT_FILTER);
+chrome.webNavigation.onReferenceFragmentUpdated.addListener(checkChangedUrl, DOCUMENT_FILTER);
 
 chrome.tabs.onRemoved.addListener((tabId) => falseMatchUrls.delete(tabId));
 

@@ -145,6 +145,15 @@ describe("requests", () => {
     });
   }
 
+  it("holds a listed route in a fragment, and replaces a page that changes to it", async () => {
+    await followLink("https://routes.test/#/payroll?step=1");
+    await waitForWarning("listed", /One route/);
+    expectNoRequest("routes.test");
+    await resetBrowser();
+    await runInPage(`location.hash = "/payroll"`, "https://routes.test/#/pricing");
+    await waitForWarning("listed", /One route/);
+  });
+
   for (const [name, script, fileSize, openUrl = openPopup] of TRIGGERS) {
     it(`prevents bug ${name}`, async () => {
       await openUrl(createScriptUrl(`https://${LISTED}`, script));
