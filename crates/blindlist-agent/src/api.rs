@@ -4,6 +4,7 @@ use std::collections::HashMap;
 use std::hash::{BuildHasher, RandomState};
 use std::io::{self, BufRead, BufReader, BufWriter, Read, Write};
 use std::net::Shutdown;
+use std::num::NonZeroUsize;
 use std::os::unix::net::UnixStream;
 use std::path::Path;
 use std::sync::atomic::AtomicUsize;
@@ -110,7 +111,8 @@ fn serve_connection(connection: &Arc<LocalConnection>, checker: &Checker, backlo
     let check_timeout_ms = checker.get_check_timeout().as_millis() as u64;
     let link_profile = checker.get_link_profile();
     let lookup_time_ms = (link_profile.request_interval() + link_profile.deadline()).as_millis() as u64;
-    write_message(&mut stream, &Event::Hello { queue_capacity, check_timeout_ms, lookup_time_ms })?;
+    let stripe_count = NonZeroUsize::new(link_profile.stripe_count.into());
+    write_message(&mut stream, &Event::Hello { queue_capacity, check_timeout_ms, lookup_time_ms, stripe_count })?;
 
     let pending = &PendingChecks::default();
     let (event_sender, events) = mpsc::channel();

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeSet, VecDeque};
 use std::io::{self, BufReader};
+use std::num::NonZeroUsize;
 use std::os::unix::net::UnixStream;
 use std::path::{Path, PathBuf};
 use std::sync::mpsc::Receiver;
@@ -94,6 +95,8 @@ pub enum Event {
         check_timeout_ms: u64,
         #[serde(default)]
         lookup_time_ms: u64,
+        /// The most slots that a whole record takes, by default 1.
+        stripe_count: Option<NonZeroUsize>,
     },
     /// See [`Command::WatchStatus`] and [`ClientStatus`](blindlist_client::ClientStatus).
     Status {
@@ -214,11 +217,12 @@ impl CheckStream {
             stream.set_read_timeout(Some(RESPONSE_MARGIN))?;
             stream.set_write_timeout(Some(RESPONSE_MARGIN))?;
             let mut reader = BufReader::new(stream);
-            let Some(Event::Hello { queue_capacity, check_timeout_ms, .. }) = read_message(&mut reader)? else {
+            let Some(Event::Hello { queue_capacity, check_timeout_ms, stripe_count, .. }) = read_message(&mut reader)?
+            else {
                 return Err(io::Error::other("it sent no hello event"));
             };
             let check_timeout = Duration::from_millis(check_timeout_ms);
-            window = Window::new(queue_capacity, check_timeout);
+            window = Window::new(queue_capacity / stripe_count.unwrap_or(NonZeroUsize::MIN), check_timeout);
             reader.get_ref().set_read_timeout(Some(check_timeout + RESPONSE_MARGIN))?;
             Ok(reader)
         });
@@ -377,7 +381,8 @@ mod tests {
         let listener = UnixListener::bind(&path).unwrap();
         let agent = std::thread::spawn(move || {
             let mut reader = BufReader::new(listener.accept().unwrap().0);
-            let hello = Event::Hello { queue_capacity: 1000, check_timeout_ms: 0, lookup_time_ms: 0 };
+            let hello =
+                Event::Hello { queue_capacity: 1000, check_timeout_ms: 0, lookup_time_ms: 0, stripe_count: None };
             write_message(reader.get_mut(), &hello).unwrap();
             for (version, valid_ms) in [(1, 0), (2, 600_000)] {
                 let requests = [(); 3].map(|()| read_message::<Request>(&mut reader).unwrap().unwrap());

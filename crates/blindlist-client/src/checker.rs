@@ -113,6 +113,7 @@ impl Checker {
             version: view.get_fresh_version(now.time),
             list_age_seconds: issue_time.map(|time| now.unix_seconds.saturating_sub(time)),
             queued_lookups: state.queue.count_queued_lookups(),
+            pending_details: state.queue.count_pending_details(),
             queue_capacity: state.queue.get_capacity(),
             filter_version: if is_updating || !shared.has_links {
                 view.get_filter_number()

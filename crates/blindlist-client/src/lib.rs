@@ -46,6 +46,7 @@ mod shared;
 mod silence;
 mod slots;
 mod status;
+mod stripe_health;
 #[cfg(feature = "system")]
 mod system;
 #[cfg(test)]

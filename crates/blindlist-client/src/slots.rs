@@ -17,7 +17,9 @@ use blindlist_protocol::messages::fragments::{FragmentHeader, PartialShare};
 use blindlist_protocol::messages::{is_sequence_after, push_frame};
 use blindlist_protocol::{Operator, SavedVersion, SlotFormat, SlotKind, Trust};
 use blindlist_runtime::{Random, Time};
-use blindlist_table::{Geometry, Roots, SUBTABLE_COUNT, VerifyError, get_candidate_rows, verify_answer, verify_row};
+use blindlist_table::{
+    Geometry, Roots, SUBTABLE_COUNT, Stripe, VerifyError, get_candidate_rows, verify_answer, verify_stripe_row,
+};
 use serde::{Deserialize, Serialize};
 use subtle::ConditionallySelectable;
 use zerocopy::{FromBytes, FromZeros, Immutable, IntoBytes};
@@ -25,6 +27,7 @@ use zeroize::Zeroize;
 
 use crate::Refusal;
 use crate::queue::{Answer, Hash, Lookup, LookupTarget};
+use crate::stripe_health::StripeHealth;
 
 /// The later requests that may be answered before one counts as lost.
 const REORDER_TOLERANCE: u32 = 2;
@@ -125,6 +128,7 @@ pub(crate) struct SlotTracker {
     answered_sequences: [[u32; 2]; 2],
     /// Until this time the path is taken to reorder requests or responses.
     reordering_end: Time,
+    pub stripe_health: StripeHealth,
     /// The outcomes of real slots that the queue has not collected.
     pub outcomes: Vec<(Lookup, Result<Answer, Refusal>)>,
     pub counters: SlotCounters,
@@ -142,6 +146,7 @@ impl SlotTracker {
             requests: VecDeque::new(),
             answered_sequences: Default::default(),
             reordering_end: Time(0),
+            stripe_health: StripeHealth::default(),
             outcomes: Vec::new(),
             counters: SlotCounters::default(),
         }
@@ -149,6 +154,11 @@ impl SlotTracker {
 
     pub fn get_slot_count(&self) -> usize {
         self.slot_count
+    }
+
+    /// Returns the stripe of a slot of the request with `sequence`.
+    pub fn get_stripe(&self, sequence: u32, slot_index: u16) -> Stripe {
+        self.layout.slot.get_stripe(sequence, slot_index)
     }
 
     pub fn has_requests(&self) -> bool {
@@ -159,13 +169,13 @@ impl SlotTracker {
         self.round_trip_times[operator.index()] = time;
     }
 
-    /// Generates fresh keys for `lookups` and for dummies in the remaining slots.
+    /// Generates fresh keys for `lookups` and for dummies in the other slots.
     pub fn prepare_keys(
         &mut self,
         sequence: u32,
         send_time: Time,
         version: Arc<SavedVersion>,
-        lookups: &[Lookup],
+        lookups: &[Option<Lookup>],
         random: &mut dyn Random,
     ) -> PreparedKeys {
         let (prg, format) = (Prg::derive(&version.id().digest.0), self.layout.slot);
@@ -175,7 +185,7 @@ impl SlotTracker {
         let mut keys = [(); 2].map(|()| vec![0; self.slot_count * slot_keys_size]);
         let mut slots = Vec::with_capacity(self.slot_count);
         for (slot_index, randomness) in randomness.iter().enumerate() {
-            let lookup = lookups.get(slot_index).copied();
+            let lookup = lookups.get(slot_index).copied().flatten();
             let dummy = LookupTarget { hash: randomness.dummy_hash, subtable: randomness.dummy_subtable & 1 };
             let target = lookup.map_or(dummy, |lookup| lookup.target);
             let rows = get_candidate_rows(geometry, &version.manifest().seed.0, &target.hash);
@@ -214,6 +224,7 @@ impl SlotTracker {
         let entry = request.slots.get_mut(usize::from(header.slot_index.get()))?;
         let slot = entry.as_mut()?;
         let operator_index = source.operator.index();
+        let stripe = self.layout.slot.get_stripe(request.sequence, header.slot_index.get());
         let outcome = if fragment.is_empty() {
             slot.refusal_masks[operator_index] |= 1 << source.member_index;
             let has_share = !slot.shares[operator_index].is_empty();
@@ -225,8 +236,8 @@ impl SlotTracker {
         } else {
             slot.shares[operator_index].add_fragment(&self.layout.fragments, header.fragment_index.into(), fragment);
             let manifest = request.version.manifest();
-            let (geometry, roots) = (self.trust.get_layout(manifest).geometry, manifest.roots.map(|root| root.0));
-            let verified = slot.verify_shares(self.layout.slot, geometry, &roots)?;
+            let (geometry, roots) = (self.trust.get_layout(manifest).geometry, manifest.get_roots(stripe)?);
+            let verified = slot.verify_shares(self.layout.slot, geometry, stripe, &roots)?;
             *match verified {
                 Ok(_) if now - request.send_time <= self.deadline => &mut self.counters.on_time,
                 Ok(_) => &mut self.counters.late,
@@ -234,13 +245,14 @@ impl SlotTracker {
             } += 1;
             verified.map_err(|_| Refusal::VerificationFailed)
         };
+        self.stripe_health.record_slot(stripe, outcome.is_ok());
         Some((entry.take()?.lookup?, outcome))
     }
 
     /// Gives up every slot in flight, before the sequence numbers start again.
     pub fn reset_sequences(&mut self) {
         self.expire_requests(Time::MAX, [0; 2]);
-        (self.answered_sequences, self.round_trip_times) = Default::default();
+        (self.answered_sequences, self.round_trip_times, self.stripe_health) = Default::default();
     }
 
     /// Gives up lost slots, so that their lookups take new ones. `serving_masks` is indexed by operator.
@@ -262,7 +274,8 @@ impl SlotTracker {
                 || now - request.send_time > timeout
         };
         while let Some(request) = self.requests.pop_front_if(is_over) {
-            for slot in request.slots.into_iter().flatten() {
+            for (slot_index, slot) in (0..).zip(request.slots).filter_map(|(index, slot)| Some((index, slot?))) {
+                self.stripe_health.record_slot(self.layout.slot.get_stripe(request.sequence, slot_index), false);
                 self.counters.lost += 1;
                 self.outcomes.extend(slot.lookup.map(|lookup| (lookup, Err(Refusal::NoResponse))));
             }
@@ -312,6 +325,7 @@ impl SentSlot {
         &self,
         format: SlotFormat,
         geometry: Geometry,
+        stripe: Stripe,
         roots: &Roots,
     ) -> Option<Result<Answer, VerifyError>> {
         let pairs = self.shares[0].get_share()?.iter().zip(self.shares[1].get_share()?);
@@ -319,9 +333,8 @@ impl SentSlot {
         let LookupTarget { hash, subtable } = &self.target;
         let record = format.remove_padding(geometry, &padded).and_then(|answer| match format.kind {
             SlotKind::Paired => verify_answer(geometry, roots, self.rows, &answer).map(|rows| rows.find_record(hash)),
-            SlotKind::Located => {
-                verify_row(geometry, roots, *subtable, self.get_located_row(), &answer).map(|row| row.find_record(hash))
-            }
+            SlotKind::Located => verify_stripe_row(geometry, stripe, roots, *subtable, self.get_located_row(), &answer)
+                .map(|row| row.find_record(hash)),
         });
         Some(record.map(|record| record.map(Box::new)))
     }

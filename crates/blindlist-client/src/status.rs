@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{DownloadFault, Protection, SlotCounters, StorageFault};
 
-/// A client's state. `queued_lookups` depends on the user's activity and must stay on the device.
+/// A client's state. `queued_lookups` and `pending_details` depend on the user's activity and must stay on the device.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct ClientStatus {
     /// What the client can do for its user. The other fields are its details.
@@ -21,6 +21,8 @@ pub struct ClientStatus {
     pub stream_count: usize,
     /// The lookups that wait for a slot.
     pub queued_lookups: usize,
+    /// The listed records whose detail needs further striped slots.
+    pub pending_details: usize,
     /// The most lookups that may wait.
     pub queue_capacity: usize,
     /// The newest version that both operators serve.

@@ -1,6 +1,6 @@
 //! The parameters with which a deployment was created.
 
-use blindlist_table::{CELLS_PER_ROW, Geometry, MAX_DEPTH};
+use blindlist_table::{CELLS_PER_ROW, Geometry, MAX_DEPTH, MAX_STRIPE_COUNT};
 use serde::{Deserialize, Serialize};
 
 use crate::error::check_range;
@@ -16,7 +16,8 @@ pub type DeploymentId = Digest;
 pub struct Generation {
     /// It is 1, unless a release before 0.3.0 has moved the list from another deployment.
     pub number: u32,
-    /// Identifies the row width and the kind of slot: [`Generation::PAIRED_SUITE`] or [`Generation::LOCATED_SUITE`].
+    /// Identifies the row width and the kind of slot: [`Generation::PAIRED_SUITE`], [`Generation::LOCATED_SUITE`] or
+    /// [`Generation::STRIPED_SUITE`].
     pub suite: u8,
     /// The capacity of the first table.
     pub max_records: u64,
@@ -50,15 +51,25 @@ impl Generation {
     pub const PAIRED_SUITE: u8 = if CELLS_PER_ROW == 4 { 1 } else { CELLS_PER_ROW as u8 };
     /// The suite of [`SlotKind::Located`], with the same table.
     pub const LOCATED_SUITE: u8 = 16 + Self::PAIRED_SUITE;
+    /// The suite of located slots that rotate among four stripes.
+    pub const STRIPED_SUITE: u8 = 32 + Self::PAIRED_SUITE;
+
+    /// Returns the stripes of the first table.
+    pub fn get_stripe_count(&self) -> u8 {
+        if self.suite == Self::STRIPED_SUITE { MAX_STRIPE_COUNT } else { 1 }
+    }
 
     /// Returns what a slot asks for.
     pub fn get_slot_kind(&self) -> SlotKind {
-        if self.suite == Self::LOCATED_SUITE { SlotKind::Located } else { SlotKind::Paired }
+        if self.suite == Self::PAIRED_SUITE { SlotKind::Paired } else { SlotKind::Located }
     }
 
     /// Returns the layout of the first version, and of every manifest that states none.
     pub fn get_initial_layout(&self) -> Result<TableLayout, ConfigError> {
-        Ok(TableLayout { geometry: Geometry::new(self.max_records).map_err(ConfigError::from_cause)?, stripe_count: 1 })
+        Ok(TableLayout {
+            geometry: Geometry::new(self.max_records).map_err(ConfigError::from_cause)?,
+            stripe_count: self.get_stripe_count(),
+        })
     }
 
     /// Returns the link profile with serial 0. It has one spare level, so the table can double within it.
@@ -69,7 +80,7 @@ impl Generation {
             deployment: self.compute_digest(),
             serial: 0,
             slot_kind: self.get_slot_kind(),
-            stripe_count: 1,
+            stripe_count: self.get_stripe_count(),
             max_depth: MAX_DEPTH.min(depth + 1),
             request_interval_ms: self.request_interval_ms,
             slots_per_request: self.slots_per_request,
@@ -99,9 +110,9 @@ impl Generation {
 
     /// Checks every value and returns the geometry of the first table.
     pub fn validate(&self) -> Result<Geometry, ConfigError> {
-        let (suite, paired, located) = (self.suite, Self::PAIRED_SUITE, Self::LOCATED_SUITE);
-        if suite != paired && suite != located {
-            return Err(ConfigError::Invalid(format!("suite is {suite}; expected {paired} or {located}")));
+        let suites = [Self::PAIRED_SUITE, Self::LOCATED_SUITE, Self::STRIPED_SUITE];
+        if !suites.contains(&self.suite) {
+            return Err(ConfigError::Invalid(format!("suite is {}; expected one of {suites:?}", self.suite)));
         }
         self.create_link_profile().validate()?;
         check_range("publish_interval_ms", self.publish_interval_ms, self.min_version_interval_ms.max(1)..=u32::MAX)?;

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use blindlist_table::{Geometry, LEAF_LEVELS, MAX_DEPTH, PrefilterFormat};
+use blindlist_table::{Geometry, LEAF_LEVELS, MAX_DEPTH, MAX_STRIPE_COUNT, PrefilterFormat};
 use serde::{Deserialize, Serialize};
 
 use crate::error::check_range;
@@ -53,7 +53,7 @@ impl LinkProfile {
 
     /// Returns the layout of a slot.
     pub fn get_slot_format(&self) -> SlotFormat {
-        SlotFormat { kind: self.slot_kind, max_depth: self.max_depth }
+        SlotFormat { kind: self.slot_kind, stripe_count: self.stripe_count, max_depth: self.max_depth }
     }
 
     /// Returns the largest table that the slots have room for.
@@ -150,7 +150,12 @@ impl LinkProfile {
     /// Checks every value.
     pub fn validate(&self) -> Result<(), ConfigError> {
         check_range("format_version", self.format_version, Self::FORMAT_VERSION..=Self::FORMAT_VERSION)?;
-        check_range("stripe_count", self.stripe_count, 1..=1)?;
+        let stripe_count = self.stripe_count;
+        if stripe_count != 1 && (stripe_count, self.slot_kind) != (MAX_STRIPE_COUNT, SlotKind::Located) {
+            let message =
+                format!("stripe_count is {stripe_count}; expected 1, or {MAX_STRIPE_COUNT} with located slots");
+            return Err(ConfigError::Invalid(message));
+        }
         check_range("max_depth", self.max_depth, LEAF_LEVELS..=MAX_DEPTH)?;
         check_range("request_interval_ms", self.request_interval_ms, 1..=600_000)?;
         check_range("slots_per_request", self.slots_per_request, 1..=4096)?;

@@ -6,7 +6,7 @@
 
 use std::fmt;
 
-use blindlist_table::Geometry;
+use blindlist_table::{Geometry, Roots, Stripe};
 use serde::de::{Error as _, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
@@ -77,6 +77,15 @@ impl Signable for Manifest {
 }
 
 impl Manifest {
+    /// Returns the Merkle root of each sub-table of `stripe`, if the version has that stripe.
+    pub fn get_roots(&self, stripe: Stripe) -> Option<Roots> {
+        let roots = match stripe {
+            Stripe::WHOLE => &self.roots,
+            _ => self.extension.as_ref()?.stripe_roots.get(stripe.index())?,
+        };
+        Some(roots.map(|root| root.0))
+    }
+
     /// Returns the serial of the restore that started this version's history, or 0.
     pub fn get_history_serial(&self) -> u32 {
         self.extension.as_ref().map_or(0, |extension| extension.history_serial)

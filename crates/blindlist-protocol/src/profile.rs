@@ -2,12 +2,12 @@
 
 use std::net::SocketAddr;
 
-use blindlist_table::{MAX_DETAIL_SIZE, RECORD_SIZE};
+use blindlist_table::{CELLS_PER_ROW, MAX_DETAIL_SIZE, MAX_STRIPE_COUNT, NODE_SIZE, RECORD_SIZE, Stripe};
 use serde::{Deserialize, Serialize};
 
 use crate::config::get_default_max_version_age_seconds;
 use crate::error::check_range;
-use crate::{ConfigError, Generation, LinkProfile, OperatorSettings, Replication, STORE_COUNT};
+use crate::{ConfigError, Generation, LinkProfile, OperatorSettings, Replication, STORE_COUNT, SlotKind};
 
 /// The width of a prefilter's prefixes unless the spec sets another.
 pub const DEFAULT_PREFILTER_BITS: u8 = 45;
@@ -196,6 +196,17 @@ impl DeploymentSpec {
         spec.set_worker_layout(profile, WorkerLayout::default()).map(|()| spec)
     }
 
+    /// Sets the stripes of the table, and sizes the lanes for them.
+    pub fn set_stripe_count(&mut self, profile: Profile, stripe_count: u8) -> Result<(), ConfigError> {
+        LinkProfile { stripe_count, ..self.create_link_profile() }.validate()?;
+        if self.generation.get_slot_kind() == SlotKind::Located {
+            let is_striped = stripe_count == MAX_STRIPE_COUNT;
+            self.generation.suite = if is_striped { Generation::STRIPED_SUITE } else { Generation::LOCATED_SUITE };
+            self.size_lanes(profile);
+        }
+        Ok(())
+    }
+
     /// Sets the workers of a cell, sizes the lanes for them, and checks every value.
     pub fn set_worker_layout(&mut self, profile: Profile, layout: WorkerLayout) -> Result<(), ConfigError> {
         let settings = &mut self.settings;
@@ -243,15 +254,23 @@ impl DeploymentSpec {
     ///
     /// The times hold for `max_records` records of the largest size. Shorter details take less, in proportion.
     pub fn set_recovery_targets(&mut self, worker_seconds: u64, store_seconds: u64) {
-        let (table_bytes, assignment) =
-            (self.generation.max_records.saturating_mul(RECORD_SIZE as u64), self.settings.get_assignment());
+        let (max_records, assignment) = (self.generation.max_records, self.settings.get_assignment());
+        // A record's share of the nodes of one tree is in the margins below. Each further tree adds as much.
+        let stripe_count = self.generation.get_stripe_count();
+        let cell_bytes = usize::from(stripe_count) * Stripe::new(stripe_count, 0).cell_size();
+        let node_bytes = usize::from(stripe_count - 1) * NODE_SIZE / CELLS_PER_ROW;
+        let table_bytes = max_records.saturating_mul((cell_bytes + node_bytes) as u64);
         // Three links carry a whole table in 90% of the time. The rest is for building, verifying and loading it.
-        let get_table_rate = |seconds: u64| table_bytes / 27 * 10 / seconds.max(1);
+        let get_table_rate = |bytes: u64, seconds: u64| bytes / 27 * 10 / seconds.max(1);
         // Two links carry a coded slice in 60% of the time. Parity, nodes and rounded columns add about an eighth.
         let slice_rate = table_bytes as f64 * assignment.get_table_share() * 1.125 / 1.2 / worker_seconds.max(1) as f64;
-        let worker_rate = if assignment.is_pool() { get_table_rate(worker_seconds) } else { slice_rate as u64 };
+        let worker_rate =
+            if assignment.is_pool() { get_table_rate(table_bytes, worker_seconds) } else { slice_rate as u64 };
         self.settings.worker_lane_bytes = compute_lane_bytes(worker_rate, self.settings.control_interval_ms);
-        self.replication_lane_bytes = compute_lane_bytes(get_table_rate(store_seconds), self.replication_interval_ms);
+        self.replication_lane_bytes = compute_lane_bytes(
+            get_table_rate(max_records.saturating_mul(RECORD_SIZE as u64), store_seconds),
+            self.replication_interval_ms,
+        );
     }
 
     /// Returns the replication settings of this spec, with the given sockets.

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use blindlist_dpf::{Prg, derive_subtable_key, get_combined_key_size, get_key_size};
-use blindlist_table::{Geometry, NODE_SIZE, ROW_SIZE, SUBTABLE_COUNT, VerifyError};
+use blindlist_table::{Geometry, NODE_SIZE, SUBTABLE_COUNT, Stripe, VerifyError};
 use serde::{Deserialize, Serialize};
 
 /// What a slot asks for.
@@ -22,11 +22,18 @@ pub enum SlotKind {
 pub struct SlotFormat {
     /// The kind of slot.
     pub kind: SlotKind,
+    /// The stripes among which consecutive slots rotate.
+    pub stripe_count: u8,
     /// The depth that the slot has room for. Each key and each answer of a smaller table is followed by zeros.
     pub max_depth: u32,
 }
 
 impl SlotFormat {
+    /// Returns the stripe that a slot reads, whether it is real or a dummy.
+    pub fn get_stripe(self, sequence: u32, slot_index: u16) -> Stripe {
+        Stripe::new(self.stripe_count, sequence.wrapping_add(slot_index.into()))
+    }
+
     /// Returns the room for the key that scans one sub-table.
     pub fn get_subtable_key_size(self) -> usize {
         get_key_size(1 << self.max_depth)
@@ -53,7 +60,7 @@ impl SlotFormat {
 
     /// Returns the part of the share into which the answer of `subtable` is XORed.
     pub fn get_share_range(self, subtable: usize) -> Range<usize> {
-        let size = ROW_SIZE + NODE_SIZE * self.max_depth as usize;
+        let size = self.get_stripe(0, 0).row_size() + NODE_SIZE * self.max_depth as usize;
         let start = if self.kind == SlotKind::Paired { subtable * size } else { 0 };
         start..start + size
     }
@@ -62,7 +69,7 @@ impl SlotFormat {
     pub fn remove_padding(self, geometry: Geometry, padded: &[u8]) -> Result<Vec<u8>, VerifyError> {
         let mut answers = Vec::with_capacity(padded.len());
         for padded_answer in padded.chunks(self.get_share_range(0).len()) {
-            let (answer, padding) = padded_answer.split_at(geometry.subtable_answer_size());
+            let (answer, padding) = padded_answer.split_at(self.get_stripe(0, 0).get_answer_size(geometry));
             if padding.iter().any(|&byte| byte != 0) {
                 return Err(VerifyError::RootMismatch);
             }

@@ -5,7 +5,7 @@ use std::sync::{Arc, Mutex, PoisonError, RwLock};
 
 use blindlist_link::{Authorizer, PeerId};
 use blindlist_runtime::{Now, lock};
-use blindlist_table::Geometry;
+use blindlist_table::{Geometry, Stripe};
 use serde::{Deserialize, Serialize};
 
 use crate::signed::SignatureCache;
@@ -289,7 +289,11 @@ impl Trust {
     /// Checks that `manifest` belongs to this deployment, and that the slots have room for its table.
     pub(crate) fn check_manifest(&self, manifest: &Manifest) -> Result<(), TrustError> {
         self.check_deployment(manifest.deployment)?;
-        let result = self.link_profile.check_layout(self.get_layout(manifest));
+        let layout = self.get_layout(manifest);
+        let result = self.link_profile.check_layout(layout).and_then(|()| {
+            let has_roots = Stripe::iter_all(layout.stripe_count).all(|stripe| manifest.get_roots(stripe).is_some());
+            has_roots.then_some(()).ok_or_else(|| ConfigError::Invalid("it lacks the roots of a stripe".into()))
+        });
         result.map_err(|error| TrustError::UnsupportedLayout { number: manifest.number, reason: error.to_string() })
     }
 

@@ -113,7 +113,7 @@ pub struct CertifiedManifest {
 
 impl CertifiedManifest {
     /// An upper bound of the encoded size.
-    pub const MAX_SIZE: usize = 2048;
+    pub const MAX_SIZE: usize = 2304;
 
     /// Returns whether revoked keys could have forged this certificate without `operator`: the keys of its receipts are
     /// revoked, and its statement names another version, or names none while the publisher's key is revoked too.

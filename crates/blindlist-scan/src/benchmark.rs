@@ -3,7 +3,9 @@
 use std::time::{Duration, Instant};
 
 use blindlist_dpf::{Prg, generate_keys, get_key_size};
-use blindlist_table::{Change, Geometry, ROW_SIZE, Record, Roots, SUBTABLE_COUNT, Table, ThreatType, verify_answer};
+use blindlist_table::{
+    Change, Geometry, MAX_STRIPE_COUNT, Record, Roots, SUBTABLE_COUNT, Stripe, Table, ThreatType, verify_stripe_row,
+};
 use rand_chacha::ChaCha8Rng;
 use rand_chacha::rand_core::{Rng, SeedableRng};
 use rayon::prelude::*;
@@ -25,6 +27,8 @@ pub struct BenchmarkOptions {
     pub parity_shard_count: usize,
     /// See [`Coding::new`]. The default is 1.
     pub range_count: usize,
+    /// 1, the default, or 4. The slots of a batch are divided equally among the stripes.
+    pub stripe_count: u8,
     /// Half of the slots use a second version, which adds this many of the records and is scanned as an [`Overlay`].
     /// The default, 0, gives one version.
     pub change_count: u64,
@@ -38,6 +42,7 @@ impl Default for BenchmarkOptions {
             data_shard_count: 1,
             parity_shard_count: 0,
             range_count: 1,
+            stripe_count: 1,
             change_count: 0,
             min_duration: Duration::from_secs(3),
         }
@@ -53,12 +58,14 @@ pub struct BenchmarkReport {
     pub min_slots_per_second: f64,
     /// The rate of the fastest batch.
     pub max_slots_per_second: f64,
-    /// Bytes in the rows of both sub-tables.
+    /// Bytes in the rows of both sub-tables of one stripe.
     pub table_bytes: u64,
-    /// Bytes in all slices, with Merkle nodes, padding and parity. One slot scans each of them once.
+    /// Bytes in all slices of one stripe, with Merkle nodes, padding and parity. One slot scans each of them once.
     pub scanned_bytes: u64,
     /// The kernel that was measured.
     pub backend: Backend,
+    /// The stripes of the table.
+    pub stripe_count: u8,
     /// Records in the table.
     pub record_count: u64,
     /// Records that only the second version has, or 0 with one version.
@@ -79,6 +86,8 @@ pub enum BenchmarkError {
     BatchSize(usize),
     #[error("change_count is {0}, which is too many for a patch of this table")]
     ChangeCount(u64),
+    #[error("stripe_count is {0}, expected 1 or {MAX_STRIPE_COUNT}")]
+    StripeCount(u8),
     #[error(transparent)]
     Geometry(#[from] blindlist_table::GeometryError),
     #[error(transparent)]
@@ -106,28 +115,32 @@ pub fn run_benchmark(
     if !(1..=MAX_BATCH_SIZE).contains(&batch_size) {
         return Err(BenchmarkError::BatchSize(batch_size));
     }
+    if ![1, MAX_STRIPE_COUNT].contains(&options.stripe_count) {
+        return Err(BenchmarkError::StripeCount(options.stripe_count));
+    }
     if !backend.is_supported() {
         return Err(crate::SliceError::UnsupportedBackend(backend).into());
     }
     let geometry = Geometry::new(record_count)?;
     let coding = Coding::new(geometry, options.data_shard_count, options.parity_shard_count, options.range_count)?;
     let mut random = ChaCha8Rng::seed_from_u64(record_count);
-    let (slices, versions) = build_versions(coding, backend, options.change_count, &mut random)?;
+    let stripes = build_stripes(coding, backend, options, &mut random)?;
 
     let scanner = Scanner::new(thread_count, || {});
     let mut durations = Vec::new();
     while durations.is_empty() || durations.iter().sum::<Duration>() < options.min_duration {
-        let create_run =
-            |(index, version)| Run::new(coding, version, (batch_size + index) / versions.len(), &mut random);
-        let mut runs: Vec<Run> = versions.iter().enumerate().map(create_run).collect();
-        for operator in 0..2 {
-            durations.push(answer_keys(&scanner, &slices, &mut runs, operator)?);
-        }
-        for run in &runs {
-            for (&rows, answer) in run.rows.iter().zip(run.answers.chunks(geometry.answer_size())) {
-                verify_answer(geometry, &run.version.roots, rows, answer)?;
+        let mut round_durations = [Duration::ZERO; 2];
+        for (index, StripeSlices { coding, slices, versions }) in stripes.iter().enumerate() {
+            let slot_count = (batch_size + index) / stripes.len();
+            let create_run =
+                |(index, version)| Run::new(*coding, version, (slot_count + index) / versions.len(), &mut random);
+            let mut runs: Vec<Run> = versions.iter().enumerate().map(create_run).collect();
+            for (operator, duration) in round_durations.iter_mut().enumerate() {
+                *duration += answer_keys(&scanner, slices, &mut runs, operator)?;
             }
+            runs.iter().try_for_each(|run| run.verify_answers(*coding))?;
         }
+        durations.extend(round_durations);
     }
     durations.sort_unstable();
     let get_rate = |rank: usize| batch_size as f64 / durations[rank].as_secs_f64();
@@ -135,9 +148,10 @@ pub fn run_benchmark(
         slots_per_second: get_rate(durations.len() / 2),
         min_slots_per_second: get_rate(durations.len() - 1),
         max_slots_per_second: get_rate(0),
-        table_bytes: u64::from(geometry.row_count()) * (SUBTABLE_COUNT * ROW_SIZE) as u64,
-        scanned_bytes: slices.iter().map(|slice| slice.memory_size() as u64).sum(),
+        table_bytes: u64::from(geometry.row_count()) * (SUBTABLE_COUNT * stripes[0].coding.stripe().row_size()) as u64,
+        scanned_bytes: stripes[0].slices.iter().map(|slice| slice.memory_size() as u64).sum(),
         backend,
+        stripe_count: options.stripe_count,
         record_count,
         change_count: options.change_count,
         batch_size,
@@ -153,31 +167,44 @@ struct Version {
     overlays: Vec<Overlay>,
 }
 
-/// Returns the slices of a table that lacks `change_count` records, its version, and the version that has them.
-fn build_versions(
+/// The slices of one stripe, and the versions that they serve.
+struct StripeSlices {
+    coding: Coding,
+    slices: Vec<Slice>,
+    versions: Vec<Version>,
+}
+
+/// Returns the stripes of a table that lacks `change_count` records, with its version and the version that has them.
+fn build_stripes(
     coding: Coding,
     backend: Backend,
-    change_count: u64,
+    BenchmarkOptions { change_count, stripe_count, .. }: BenchmarkOptions,
     random: &mut ChaCha8Rng,
-) -> Result<(Vec<Slice>, Vec<Version>), BenchmarkError> {
+) -> Result<Vec<StripeSlices>, BenchmarkError> {
     let geometry = coding.geometry();
     let base_count =
         geometry.max_records().checked_sub(change_count).ok_or(BenchmarkError::ChangeCount(change_count))?;
-    let mut table = Table::build(geometry, draw_bytes(random), (0..base_count).map(|_| draw_record(random)))?;
-    let specs: Vec<_> = (0..coding.worker_count()).map(|index| coding.get_slice_spec(index)).collect();
-    let load_slice = |spec: &SliceSpec| Slice::load(backend, *spec, &encode_slice(&table, spec));
-    let slices = specs.iter().map(load_slice).collect::<Result<_, _>>()?;
-    let mut versions = vec![Version { roots: table.roots(), overlays: Vec::new() }];
+    let table = Table::build(geometry, draw_bytes(random), (0..base_count).map(|_| draw_record(random)))?;
+    let (mut table, mut stripes) = (table.with_stripes(stripe_count), Vec::new());
+    for coding in Stripe::iter_all(stripe_count).map(|stripe| coding.with_stripe(stripe)) {
+        let specs = (0..coding.worker_count()).map(|index| coding.get_slice_spec(index));
+        let slices = specs.map(|spec| Slice::load(backend, spec, &encode_slice(&table, &spec)));
+        let versions = vec![Version { roots: table.get_roots(coding.stripe()), overlays: Vec::new() }];
+        stripes.push(StripeSlices { coding, slices: slices.collect::<Result<_, _>>()?, versions });
+    }
     if change_count > 0 {
         let changes = (0..change_count).map(|_| Change::Upsert(draw_record(random))).collect();
         let (delta, _) = table.compute_delta(changes, false)?;
         let diff =
             table.apply_delta(&delta, &table.seed())?.into_diff().ok_or(BenchmarkError::ChangeCount(change_count))?;
-        let create_overlay = |spec: &SliceSpec| Overlay::new(backend, *spec, &[&encode_slice_patch(&diff, spec)]);
-        let overlays = specs.par_iter().map(create_overlay).collect::<Result<_, _>>()?;
-        versions.push(Version { roots: table.roots(), overlays });
+        let create_overlay =
+            |slice: &Slice| Overlay::new(backend, slice.spec(), &[&encode_slice_patch(&diff, &slice.spec())]);
+        for StripeSlices { coding, slices, versions } in &mut stripes {
+            let overlays = slices.par_iter().map(create_overlay).collect::<Result<_, _>>()?;
+            versions.push(Version { roots: table.get_roots(coding.stripe()), overlays });
+        }
     }
-    Ok((slices, versions))
+    Ok(stripes)
 }
 
 /// The lookups of random rows that one version has in a batch.
@@ -211,7 +238,14 @@ impl<'a> Run<'a> {
         let mut shard_answers =
             std::hint::black_box(vec![vec![1; slot_count * coding.slice_answer_size()]; coding.shard_count()]);
         shard_answers.iter_mut().for_each(|answers| answers.fill(0));
-        Self { version, prg, rows, keys, shard_answers, answers: vec![0; slot_count * coding.geometry().answer_size()] }
+        Self {
+            version,
+            prg,
+            rows,
+            keys,
+            shard_answers,
+            answers: vec![0; slot_count * SUBTABLE_COUNT * coding.row_answer_size()],
+        }
     }
 
     fn get_key_run(&mut self, spec: SliceSpec, operator: usize) -> KeyRun<'_> {
@@ -223,14 +257,21 @@ impl<'a> Run<'a> {
         }
     }
 
+    /// Checks the XOR of both operators' shares against the version's roots.
+    fn verify_answers(&self, coding: Coding) -> Result<(), blindlist_table::VerifyError> {
+        let rows = self.rows.iter().flat_map(|rows| (0..).zip(*rows));
+        rows.zip(self.answers.chunks(coding.row_answer_size())).try_for_each(|((subtable, row), answer)| {
+            verify_stripe_row(coding.geometry(), coding.stripe(), &self.version.roots, subtable, row, answer).map(drop)
+        })
+    }
+
     /// Adds the share of the partition of `spec`, whose shards have all answered, to `self.answers`.
     fn decode_partition(&mut self, spec: SliceSpec) -> Result<(), DecodeError> {
-        let (geometry, size) = (spec.coding().geometry(), spec.coding().slice_answer_size());
+        let (row_size, size) = (spec.coding().row_answer_size(), spec.coding().slice_answer_size());
         let mut decoder = Decoder::new(spec.coding());
-        for (index, answer) in self.answers.chunks_mut(geometry.answer_size()).enumerate() {
+        for (index, answer) in self.answers.chunks_mut(SUBTABLE_COUNT * row_size).enumerate() {
             let parts: Vec<&[u8]> = self.shard_answers.iter().map(|all| &all[index * size..][..size]).collect();
-            let output =
-                &mut answer[spec.subtable() * geometry.subtable_answer_size()..][..geometry.subtable_answer_size()];
+            let output = &mut answer[spec.subtable() * row_size..][..row_size];
             if decoder.decode(&parts.concat(), u64::MAX, output)?.faulty_shards != 0 {
                 return Err(DecodeError::Inconsistent);
             }

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use blindlist_table::{Geometry, LEAF_ROWS, NODE_SIZE, ROW_SIZE, SUBTABLE_COUNT};
+use blindlist_table::{Geometry, LEAF_ROWS, NODE_SIZE, SUBTABLE_COUNT, Stripe};
 
 /// The bytes before the levels of an encoded slice or patch.
 pub(crate) const HEADER_SIZE: usize = 20;
@@ -40,6 +40,7 @@ pub enum CodingError {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Coding {
     geometry: Geometry,
+    stripe: Stripe,
     data_shard_count: usize,
     parity_shard_count: usize,
     range_count: usize,
@@ -60,7 +61,22 @@ impl Coding {
         if !(1..=leaf_count as usize).contains(&range_count) {
             return Err(CodingError::RangeCount { range_count, leaf_count });
         }
-        Ok(Self { geometry, data_shard_count, parity_shard_count, range_count })
+        Ok(Self { geometry, stripe: Stripe::WHOLE, data_shard_count, parity_shard_count, range_count })
+    }
+
+    /// Returns the same division of the rows of `stripe`.
+    pub fn with_stripe(self, stripe: Stripe) -> Self {
+        Self { stripe, ..self }
+    }
+
+    /// Returns the stripe that is divided.
+    pub fn stripe(&self) -> Stripe {
+        self.stripe
+    }
+
+    /// Returns the size in bytes of one row and its authentication path.
+    pub fn row_answer_size(&self) -> usize {
+        self.stripe.get_answer_size(self.geometry)
     }
 
     /// Returns the table's dimensions.
@@ -114,7 +130,7 @@ impl Coding {
 
     /// Returns the bytes that one shard holds of a row (level 0) or of a Merkle node.
     pub fn get_width(&self, level: u32) -> usize {
-        if level == 0 { ROW_SIZE } else { NODE_SIZE }.div_ceil(self.data_shard_count)
+        if level == 0 { self.stripe.row_size() } else { NODE_SIZE }.div_ceil(self.data_shard_count)
     }
 
     /// Returns the offset of `level` in a slice answer.

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use blindlist_table::{NODE_SIZE, ROW_SIZE};
+use blindlist_table::NODE_SIZE;
 
 use crate::reed_solomon::{Interpolator, locate_errors};
 use crate::{Coding, xor_into};
@@ -73,7 +73,7 @@ impl Decoder {
     pub fn new(coding: Coding) -> Self {
         let stride = coding.slice_answer_size().next_multiple_of(SHARD_ALIGNMENT);
         let shards = vec![0; coding.shard_count() * stride + NODE_SIZE];
-        let answer = vec![0; coding.geometry().subtable_answer_size() + NODE_SIZE];
+        let answer = vec![0; coding.row_answer_size() + NODE_SIZE];
         Self { coding, plans: BTreeMap::new(), shards, answer }
     }
 
@@ -84,11 +84,11 @@ impl Decoder {
     /// detected. On an error `output` is unchanged.
     ///
     /// # Panics
-    /// If `shard_answers` or `output` (`Geometry::subtable_answer_size`) has the wrong length.
+    /// If `shard_answers` or `output` ([`Coding::row_answer_size`]) has the wrong length.
     pub fn decode(&mut self, shard_answers: &[u8], present: u64, output: &mut [u8]) -> Result<Decoded, DecodeError> {
         let (shard_count, answer_size) = (self.coding.shard_count(), self.coding.slice_answer_size());
         assert_eq!(shard_answers.len(), shard_count * answer_size, "wrong length of shard_answers");
-        assert_eq!(output.len(), self.coding.geometry().subtable_answer_size(), "wrong length of output");
+        assert_eq!(output.len(), self.coding.row_answer_size(), "wrong length of output");
         let present = present & u64::MAX >> (u64::BITS as usize - shard_count);
         let spare_count = (present.count_ones() as usize)
             .checked_sub(self.coding.data_shard_count())
@@ -145,7 +145,7 @@ impl std::fmt::Debug for Decoder {
 /// Interleaves the data shards into a row followed by its nodes.
 fn join_shards<'a>(coding: &Coding, data_shards: impl Iterator<Item = &'a [u8]>, answer: &mut [u8]) {
     let (row_width, node_width) = (coding.get_width(0), coding.get_width(1));
-    let (row, path) = answer.split_at_mut(ROW_SIZE);
+    let (row, path) = answer.split_at_mut(coding.stripe().row_size());
     let mut row_parts = row.chunks_mut(row_width);
     let mut node_parts: [&[u8]; NODE_SIZE] = [&[]; _];
     for (shard, bytes) in data_shards.enumerate() {

@@ -16,10 +16,10 @@ const MIN_PARALLEL_VALUE_COUNT: usize = 1 << 15;
 /// Serializes the part of `table` that `spec` names. The result is the same on every machine.
 ///
 /// # Panics
-/// If `table` does not have the geometry of `spec`.
+/// If `table` does not have the geometry and the stripe of `spec`.
 pub fn encode_slice(table: &Table, spec: &SliceSpec) -> Vec<u8> {
     assert_eq!(table.geometry(), spec.coding().geometry(), "table geometry differs from the slice specification");
-    let encoder = ShardEncoder::new(spec);
+    let (encoder, stripe) = (ShardEncoder::new(spec), spec.coding().stripe());
     let (rows, _) = table.get_rows(spec.subtable()).as_chunks::<ROW_SIZE>();
     let mut encoded = vec![0; spec.encoded_size()];
     let (header, mut body) = encoded.split_at_mut(HEADER_SIZE);
@@ -30,9 +30,12 @@ pub fn encode_slice(table: &Table, spec: &SliceSpec) -> Vec<u8> {
             let start = range.start + chunk_index * CHUNK_VALUE_COUNT;
             let indices = start..start + output.len() / width;
             if level == 0 {
-                return encoder.encode_values(&rows[indices], width, output);
+                let mut bytes = Vec::with_capacity(indices.len() * stripe.row_size());
+                rows[indices].iter().for_each(|row| stripe.with_row(row, |row| bytes.extend_from_slice(row)));
+                return encoder.encode_values(&Vec::from_iter(bytes.chunks(stripe.row_size())), width, output);
             }
-            let nodes: Vec<Node> = indices.map(|index| table.get_node(spec.subtable(), level, index as u32)).collect();
+            let nodes: Vec<Node> =
+                indices.map(|index| table.get_node(stripe, spec.subtable(), level, index as u32)).collect();
             encoder.encode_values(&nodes, width, output);
         };
         let output = body.split_off_mut(..spec.get_level_size(level)).expect("encoded_size covers every level");
@@ -50,10 +53,8 @@ pub fn encode_slice(table: &Table, spec: &SliceSpec) -> Vec<u8> {
 /// A patch is an XOR difference, so applying it to the new slice gives the old one.
 pub fn encode_slice_patch(diff: &TableDiff, spec: &SliceSpec) -> Vec<u8> {
     let mut levels: Vec<Vec<(u32, &[u8])>> = spec.levels().map(|_| Vec::new()).collect();
-    let rows = diff.rows.iter().map(|row| (row.subtable, 0, row.index, &row.difference[..]));
-    let nodes = diff.nodes.iter().map(|node| (node.subtable, node.level, node.index, &node.difference[..]));
-    for (subtable, level, index, difference) in rows.chain(nodes) {
-        if subtable == spec.subtable() && spec.get_index_range(level).contains(&(index as usize)) {
+    for (level, index, difference) in diff.iter_changes(spec.coding().stripe(), spec.subtable()) {
+        if spec.get_index_range(level).contains(&(index as usize)) {
             levels[level as usize].push((index, difference));
         }
     }

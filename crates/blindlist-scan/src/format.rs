@@ -48,7 +48,8 @@ pub(crate) fn encode_header(magic: [u8; 4], spec: &SliceSpec) -> Vec<u8> {
     let mut header = magic.to_vec();
     header.extend(FORMAT_VERSION.to_le_bytes());
     header.extend([coding.data_shard_count() as u8, coding.parity_shard_count() as u8]);
-    for value in [coding.geometry().leaf_count(), coding.range_count() as u32, spec.worker_index() as u32] {
+    let slice_index = usize::from(coding.stripe().code()) * coding.worker_count() + spec.worker_index();
+    for value in [coding.geometry().leaf_count(), coding.range_count() as u32, slice_index as u32] {
         header.extend(value.to_le_bytes());
     }
     header

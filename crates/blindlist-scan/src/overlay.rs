@@ -2,8 +2,6 @@
 
 use std::ops::Range;
 
-use blindlist_table::RECORD_SIZE;
-
 use crate::format::{PatchLevel, parse_patches};
 use crate::layout::{GROUP_ROW_COUNT, Layout, STRIPE_WIDTH, Segment, TOP_LEVEL, Word};
 use crate::packing::{WordFormat, is_zero};
@@ -36,7 +34,7 @@ impl Overlay {
         for segment in layout.segments {
             // A change usually affects one record of a row, so each record's columns have a band of their own.
             let starts: Vec<usize> = match segment.level {
-                0 => (0..segment.width).step_by(RECORD_SIZE).collect(),
+                0 => (0..segment.width).step_by(spec.coding().stripe().cell_size()).collect(),
                 TOP_LEVEL if layout.is_wide() => vec![0, layout.ancestor_column],
                 _ => vec![0],
             };

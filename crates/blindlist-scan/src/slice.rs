@@ -150,6 +150,14 @@ impl Slice {
         })
     }
 
+    /// Changes bit 0 of the first row, as a memory fault would, for tests.
+    #[doc(hidden)]
+    pub fn flip_first_bit(&mut self) {
+        let (segment, format) = (self.get_segment(0), self.backend.word_format());
+        let difference: Vec<_> = (0..segment.width).map(|column| u8::from(column == 0)).collect();
+        segment.xor_row(format, 0, &difference, self.get_leaf_mut(self.spec.leaves().start));
+    }
+
     /// Returns the backend that scans this slice.
     pub fn backend(&self) -> Backend {
         self.backend

@@ -52,7 +52,7 @@ fn xor_into(target: &mut [u8], source: &[u8]) {
 /// An encoded slice with random contents, which exercises every bit that a table could set.
 fn draw_slice(random: &mut ChaCha8Rng, spec: &SliceSpec) -> Vec<u8> {
     // The header of a patch differs only in its magic.
-    let mut encoded = [b"BLSL", &encode_slice_patch(&TableDiff::default(), spec)[4..HEADER_SIZE]].concat();
+    let mut encoded = [b"BLSL", &encode_empty_patch(spec)[4..HEADER_SIZE]].concat();
     encoded.resize(spec.encoded_size(), 0);
     random.fill_bytes(&mut encoded[HEADER_SIZE..]);
     encoded
@@ -109,9 +109,13 @@ fn check_backends(seed: u64, spec: SliceSpec, key_count: usize, thread_count: us
     }
 }
 
+fn encode_empty_patch(spec: &SliceSpec) -> Vec<u8> {
+    encode_slice_patch(&TableDiff { stripes: vec![Default::default(); 4], ..Default::default() }, spec)
+}
+
 /// A patch that changes about one in `period` values of each level, each in a random range of its bytes.
 fn draw_patch(random: &mut ChaCha8Rng, spec: &SliceSpec, period: u32) -> Vec<u8> {
-    let mut patch = encode_slice_patch(&TableDiff::default(), spec)[..HEADER_SIZE].to_vec();
+    let mut patch = encode_empty_patch(spec)[..HEADER_SIZE].to_vec();
     for level in spec.levels() {
         let width = spec.coding().get_width(level);
         let indices: Vec<usize> =
@@ -403,16 +407,26 @@ fn large_runs_with_overlays_match_patched_slices() {
 }
 
 #[test]
+fn large_runs_of_a_stripe_match_patched_slices() {
+    let coding = Coding::new(Geometry::new(37 * RECORDS_PER_LEAF).unwrap(), 1, 0, 2).unwrap();
+    let spec = coding.with_stripe(blindlist_table::Stripe::new(4, 2)).get_slice_spec(3);
+    check_runs(2, spec, &[(1500, vec![]), (1900, vec![200]), (70, vec![200, 6]), (700, vec![])], 2);
+    check_runs(3, spec, &[(1, vec![]), (600, vec![6])], 1);
+}
+
+#[test]
 fn lookups_verify_against_the_merkle_roots() {
     for backend in Backend::list_supported() {
-        for (data_shard_count, parity_shard_count, range_count, change_count) in
-            [(1, 0, 1, 0), (13, 3, 2, 0), (2, 1, 5, 0), (1, 0, 2, 300), (13, 3, 1, 20)]
+        let codings = [(1, 0, 1, 0), (13, 3, 2, 0), (2, 1, 5, 0), (1, 0, 2, 300), (13, 3, 1, 20)];
+        for ((data_shard_count, parity_shard_count, range_count, change_count), stripe_count) in
+            codings.into_iter().flat_map(|coding| [(coding, 1), (coding, 4)])
         {
             let options = BenchmarkOptions {
                 data_shard_count,
                 parity_shard_count,
                 range_count,
                 change_count,
+                stripe_count,
                 min_duration: Default::default(),
             };
             let report = run_benchmark(5 * RECORDS_PER_LEAF, 71, 2, backend, options).unwrap();

@@ -6,7 +6,7 @@ use blindlist_protocol::messages::batch::BatchLayout;
 use blindlist_protocol::{ConfigError, LinkProfile, OperatorSettings, TableLayout};
 use blindlist_runtime::{Disk, Executor, Random};
 use blindlist_scan::{Coding, SliceSpec};
-use blindlist_table::Geometry;
+use blindlist_table::{Geometry, Stripe};
 
 /// A role's access to the outside, other than its sockets.
 pub struct Resources {
@@ -38,14 +38,24 @@ pub fn create_coding(geometry: Geometry, settings: &OperatorSettings) -> Result<
         .map_err(ConfigError::from_cause)
 }
 
-/// Returns the slices of a table with `layout` that the worker at `worker_index` within its cell holds.
+/// Returns the slices of a table with `layout` that the worker at `worker_index` within its cell holds, by stripe.
 pub fn list_slice_specs(
     layout: TableLayout,
     settings: &OperatorSettings,
     worker_index: usize,
 ) -> Result<Vec<SliceSpec>, ConfigError> {
     let coding = create_coding(layout.geometry, settings)?;
-    Ok(settings.get_assignment().get_slice_indices(worker_index).map(|index| coding.get_slice_spec(index)).collect())
+    let indices = settings.get_assignment().get_slice_indices(worker_index);
+    let list_specs = |stripe| indices.clone().map(move |index| coding.with_stripe(stripe).get_slice_spec(index));
+    Ok(Stripe::iter_all(layout.stripe_count).flat_map(list_specs).collect())
+}
+
+/// Returns the coding of one stripe of the largest table of `link_profile`.
+pub(crate) fn create_max_coding(
+    link_profile: &LinkProfile,
+    settings: &OperatorSettings,
+) -> Result<Coding, ConfigError> {
+    Ok(create_coding(link_profile.get_max_geometry(), settings)?.with_stripe(Stripe::new(link_profile.stripe_count, 0)))
 }
 
 /// Returns the sizes on the links between frontends and workers, which have room for the largest table of `link_profile`.
@@ -53,9 +63,5 @@ pub fn create_batch_layout(
     link_profile: &LinkProfile,
     settings: &OperatorSettings,
 ) -> Result<BatchLayout, ConfigError> {
-    BatchLayout::new(
-        link_profile,
-        settings,
-        create_coding(link_profile.get_max_geometry(), settings)?.slice_answer_size(),
-    )
+    BatchLayout::new(link_profile, settings, create_max_coding(link_profile, settings)?.slice_answer_size())
 }

@@ -49,6 +49,10 @@ check_planted_bug longer-lease-wins blindlist-client/src/versions/mod.rs \
 check_planted_bug unbounded-queue blindlist-client/src/queue/mod.rs \
     'if check.is_admitted {' 'if true {' \
     overload_fills_every_slot 'promise: Overload'
+check_planted_bug chunks-of-two-versions blindlist-client/src/queue/details.rs \
+    'self.0.extract_if(.., |detail| !keeps_sent || detail.get_unsent_chunks() != 0).collect()' \
+    '{ self.0.iter_mut().for_each(|detail| detail.lookup.version += 1); Vec::new() }' \
+    striped_answers 'promise: ExactAnswers'
 check_planted_bug check-never-expires blindlist-client/src/queue/deferred.rs \
     'self.expire_checks(now);' '' \
     too_few_workers 'promise: Overload'

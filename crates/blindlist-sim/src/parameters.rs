@@ -196,6 +196,14 @@ impl Parameters {
         1 + self.spec.generation.request_interval_ms / 7500
     }
 
+    /// Makes located slots rotate among four stripes, and gives the records details of up to 200 bytes.
+    pub fn use_stripes(&mut self) {
+        self.spec.generation.suite = Generation::STRIPED_SUITE;
+        // The slices of four stripes have up to four times the bytes, and a record takes up to four slots.
+        self.spec.settings.worker_lane_bytes *= 4;
+        self.load /= 4.0;
+    }
+
     /// Switches to the slots of profile `fleet`: one key, a located prefilter and coded fragments from two frontends.
     pub fn use_located_slots(&mut self) {
         let DeploymentSpec { generation, settings, .. } = &mut self.spec;

@@ -8,7 +8,7 @@ use blindlist_protocol::{Manifest, Role, SlotFormat, SlotKind};
 use blindlist_runtime::simulation::{HostId, draw_bool, draw_duration};
 use blindlist_runtime::{Random, Time};
 use blindlist_server::{Edit, Publication, PublicationId, Request, RequestMode};
-use blindlist_table::{Change, Geometry, Record, RecordKind, ThreatType};
+use blindlist_table::{Change, Geometry, MAX_DETAIL_SIZE, Record, RecordKind, ThreatType};
 use blindlist_url::hash_expression;
 
 use crate::collisions::CollisionFinder;
@@ -192,7 +192,13 @@ impl Publications {
             let exception_count = if option_count > 1 { 2 } else { 0 };
             let kinds =
                 [&ThreatType::ALL.map(RecordKind::Threat)[..], &[RecordKind::Exception; 2][..exception_count]].concat();
-            let record = Record::new(hash, choose(random, &kinds), &index.to_string()).expect("the detail is short");
+            let (kind, mut detail) = (choose(random, &kinds), index.to_string());
+            if self.format.stripe_count > 1 && option_count > 1 {
+                // Every chunk names its update and its offset, so a mix of versions or of chunks is a wrong answer.
+                detail = (0..MAX_DETAIL_SIZE).map(|word_index| format!("{index}:{word_index} ")).collect();
+                detail.truncate(choose(random, &[10, 50, 51, 100, 130, MAX_DETAIL_SIZE]));
+            }
+            let record = Record::new(hash, kind, &detail).expect("the detail has at most 200 bytes");
             match random.next_below(option_count) {
                 0 => changes.push(Change::Upsert(record)),
                 1 => changes.push(Change::Delete(hash)),

@@ -6,6 +6,7 @@ use std::sync::Mutex;
 use std::thread;
 use std::time::Duration;
 
+use blindlist_protocol::SlotKind;
 use blindlist_runtime::simulation::draw_duration;
 use blindlist_runtime::{Random, SeededRandom, lock};
 
@@ -63,12 +64,16 @@ pub fn run_seed(seed: u64) -> Result<Statistics, Violation> {
     if schedule == Schedule::Replication && random.next_below(2) == 0 {
         schedule = Schedule::Restores;
     }
+    if parameters.spec.generation.get_slot_kind() == SlotKind::Located && random.next_below(2) == 0 {
+        parameters.use_stripes();
+    }
     tracing::info!("{schedule:?} schedule with {parameters:?}");
     let slot_kind = parameters.spec.generation.get_slot_kind();
     let cell_kind = if is_pool(&parameters) { "pool" } else { "coded cell" };
     let features = [
         ("seeds compared with idle clients", has_idle_run),
         ("seeds with a 30 s tick", parameters.spec.generation.request_interval_ms == 30_000),
+        ("seeds with stripes", parameters.spec.generation.get_stripe_count() > 1),
         ("seeds with resizes", parameters.resize_probability > 0.0),
         ("seeds with hundreds of clients", parameters.client_count >= 200),
         ("seeds with misbehaving sessions", parameters.misbehaving_sessions.is_some()),

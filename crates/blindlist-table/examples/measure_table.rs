@@ -171,6 +171,6 @@ fn measure_verification(table: &Table, ids: Range<u64>) {
     measure_each("verify_answer and find_record", &answers, |(answer, record)| {
         let rows = get_candidate_rows(geometry, &seed, &record.hash());
         let verified = verify_answer(geometry, &roots, rows, answer);
-        verified.is_ok_and(|rows| rows.find_record(&record.hash()).as_ref() == Some(record))
+        verified.is_ok_and(|rows| rows.find_record(&record.hash()) == Some(record.into()))
     });
 }

@@ -2,6 +2,7 @@
 //! contradicts another. The caller compares the roots with the manifest.
 
 use crate::geometry::{CELLS_PER_ROW, LEAF_ROWS};
+use crate::merkle_tree::MerkleTree;
 use crate::parallel;
 use crate::placement::RowSummary;
 use crate::record::{Change, RECORD_SIZE, get_cell_hash};
@@ -19,7 +20,9 @@ impl Table {
     pub fn verify_part(&self, part_index: usize) -> bool {
         let leaf_count = self.geometry.leaf_count() as usize;
         (part_index * LEAF_ROWS..(part_index + 1) * LEAF_ROWS).all(|row_id| self.verify_row(row_id as u32))
-            && self.trees[part_index / leaf_count].verify_nodes(part_index % leaf_count, leaf_count)
+            && self
+                .iter_trees(part_index / leaf_count)
+                .all(|tree| tree.verify_nodes(part_index % leaf_count, leaf_count))
     }
 
     /// Returns whether every part is intact.
@@ -44,10 +47,14 @@ impl Table {
         self.rows[cell / CELLS_PER_ROW][cell % CELLS_PER_ROW * RECORD_SIZE + bit_index / 8] ^= 1 << (bit_index % 8);
     }
 
+    fn iter_trees(&self, subtable: usize) -> impl Iterator<Item = &MerkleTree> {
+        self.trees.iter().filter(move |tree| tree.id.subtable == subtable)
+    }
+
     fn verify_row(&self, row_id: u32) -> bool {
         let (row, row_count) = (&self.rows[row_id as usize], self.geometry.row_count());
         let subtable = (row_id / row_count) as usize;
-        if !self.trees[subtable].verify_row(row_id % row_count, row) {
+        if !self.iter_trees(subtable).all(|tree| tree.verify_row(row_id % row_count, row)) {
             return false;
         }
         let mut expected = RowSummary::new_zeroed();
@@ -67,7 +74,7 @@ mod tests {
     fn any_flipped_bit_of_the_rows_the_placement_or_the_trees_is_found() {
         let create_record = |index: u32| Record::new(blake3::hash(&index.to_le_bytes()).into(), ThreatType::Other, "x");
         let records = (0..9000).map(|index| create_record(index).unwrap());
-        let mut table = Table::build(Geometry::new(20_000).unwrap(), [1; 32], records).unwrap();
+        let mut table = Table::build(Geometry::new(20_000).unwrap(), [1; 32], records).unwrap().with_stripes(4);
         for round in 0..150_usize {
             let random =
                 u64::from_le_bytes(*blake3::hash(&round.to_le_bytes()).as_bytes().first_chunk().unwrap()) as usize;
@@ -75,7 +82,7 @@ mod tests {
                 let bytes = match round % 3 {
                     0 => table.rows.as_flattened_mut(),
                     1 => table.placement[..].as_mut_bytes(),
-                    _ => table.trees[round % 2].get_level_bytes(round / 3),
+                    _ => table.trees[round % 10].get_level_bytes(round / 3),
                 };
                 bytes[random / 8 % bytes.len()] ^= 1 << (random % 8);
             };

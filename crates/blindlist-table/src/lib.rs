@@ -28,6 +28,7 @@ mod proof;
 mod record;
 #[cfg(feature = "builder")]
 mod snapshot;
+mod stripe;
 #[cfg(feature = "builder")]
 mod table;
 #[cfg(feature = "builder")]
@@ -56,11 +57,12 @@ pub use prefilter::{
 };
 #[cfg(feature = "builder")]
 pub use prefilter::{PrefilterApplied, PrefilterState};
-pub use proof::{VerifiedRow, VerifiedRows, VerifyError, verify_answer, verify_row};
+pub use proof::{VerifiedRow, VerifiedRows, VerifyError, verify_answer, verify_row, verify_stripe_row};
 pub use record::{Change, MAX_DETAIL_SIZE, RECORD_SIZE, Record, RecordError, RecordKind, ThreatType};
 #[cfg(feature = "builder")]
 pub use snapshot::get_max_snapshot_size;
+pub use stripe::{MAX_STRIPE_COUNT, PartialRecord, Stripe};
 #[cfg(feature = "builder")]
 pub use table::{Table, TableError};
 #[cfg(feature = "builder")]
-pub use update::{Applied, RowDiff, TableDiff};
+pub use update::{Applied, RowDiff, StripeDiff, TableDiff};

@@ -15,14 +15,17 @@
 //! the key holds the position:
 //!
 //! ```text
-//! "blindlist merkle tree v1" || 0x00 0x00 || subtable (u8) || level (u8) || index (u32)
+//! "blindlist merkle tree v1" || 0x00 || stripe code (u8) || subtable (u8) || level (u8) || index (u32)
 //! ```
+//!
+//! The stripe code is 0 for whole records, and 1 to 4 for a [`Stripe`], each of which has its own trees.
 //!
 //! The **stored value** of a node is `left_hash XOR right_hash`. The answer for one row is the row followed by the
 //! stored values of its ancestors at levels 1 to `depth`. The answer for two rows is that of sub-table 0 and then of
 //! sub-table 1.
 
 use crate::geometry::{NODE_SIZE, SUBTABLE_COUNT};
+use crate::stripe::Stripe;
 
 /// A Merkle hash, or the XOR of two.
 pub type Node = [u8; NODE_SIZE];
@@ -31,13 +34,21 @@ pub type Roots = [Node; SUBTABLE_COUNT];
 
 pub(crate) const EMPTY_HASH: Node = [0; NODE_SIZE];
 
-const KEY_DOMAIN: &[u8; 26] = b"blindlist merkle tree v1\0\0";
+const KEY_DOMAIN: &[u8; 25] = b"blindlist merkle tree v1\0";
+
+/// Names one of a version's trees.
+#[derive(Clone, Copy)]
+pub(crate) struct TreeId {
+    pub stripe: Stripe,
+    pub subtable: usize,
+}
 
 /// Hashes a row (`level` 0) or two concatenated child hashes, without the rule for empty subtrees.
-pub(crate) fn hash_position(subtable: usize, level: u32, index: u32, input: &[u8]) -> Node {
+pub(crate) fn hash_position(tree: TreeId, level: u32, index: u32, input: &[u8]) -> Node {
     let mut key = [0; 32];
-    key[..26].copy_from_slice(KEY_DOMAIN);
-    key[26] = subtable as u8;
+    key[..25].copy_from_slice(KEY_DOMAIN);
+    key[25] = tree.stripe.code();
+    key[26] = tree.subtable as u8;
     key[27] = level as u8;
     key[28..].copy_from_slice(&index.to_le_bytes());
     blake3::keyed_hash(&key, input).into()

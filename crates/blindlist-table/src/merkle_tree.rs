@@ -2,9 +2,10 @@
 
 use crate::buffer::Buffer;
 use crate::encoding::xor_arrays;
-use crate::geometry::{Geometry, LEAF_ROWS, ROW_SIZE, Row, get_child_indices, get_parent_index};
-use crate::merkle::{EMPTY_HASH, Node, hash_position};
+use crate::geometry::{Geometry, LEAF_ROWS, Row, get_child_indices, get_parent_index};
+use crate::merkle::{EMPTY_HASH, Node, TreeId, hash_position};
 use crate::parallel;
+use crate::stripe::Stripe;
 
 /// The change of one stored Merkle value.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -19,17 +20,19 @@ pub struct NodeDiff {
     pub difference: Node,
 }
 
-/// Returns the root of `subtable` that follows from some of its `rows`, with their indices, and their ancestors.
+/// Returns the root of `subtable` of `stripe` that follows from some of its `rows`, with their indices, and their ancestors.
 ///
 /// `get_stored_value` maps a level and an index to the XOR of that node's children. The result is `None` without rows,
 /// and if a stored value contradicts the rows.
 pub fn compute_root<'a>(
     geometry: Geometry,
+    stripe: Stripe,
     subtable: usize,
-    rows: impl Iterator<Item = (u32, &'a [u8; ROW_SIZE])>,
+    rows: impl Iterator<Item = (u32, &'a [u8])>,
     get_stored_value: impl Fn(u32, u32) -> Node,
 ) -> Option<Node> {
-    let mut hashes: Vec<(u32, Node)> = rows.map(|(index, row)| (index, hash_row(subtable, index, row))).collect();
+    let id = TreeId { stripe, subtable };
+    let mut hashes: Vec<(u32, Node)> = rows.map(|(index, row)| (index, hash_stripe_row(id, index, row))).collect();
     for level in 1..=geometry.depth() {
         hashes.sort_unstable_by_key(|&(index, _)| get_parent_index(level, index));
         let get_parent = |child: &(u32, Node)| get_parent_index(level, child.0);
@@ -38,7 +41,7 @@ pub fn compute_root<'a>(
             let sibling = xor_arrays(&hash, &get_stored_value(level, index));
             let pair = if is_right { [sibling, hash] } else { [hash, sibling] };
             let is_consistent = children.get(1).is_none_or(|right| right.1 == sibling);
-            is_consistent.then(|| (index, hash_children(subtable, level, index, pair)))
+            is_consistent.then(|| (index, hash_children(id, level, index, pair)))
         };
         let families = hashes.chunk_by(|left, right| get_parent(left).0 == get_parent(right).0);
         hashes = families.map(hash_parent).collect::<Option<_>>()?;
@@ -49,35 +52,35 @@ pub fn compute_root<'a>(
 /// The hashes of all nodes of one sub-table.
 #[derive(Clone)]
 pub(crate) struct MerkleTree {
-    subtable: usize,
+    pub(crate) id: TreeId,
     /// Level 0 holds the row hashes; the last level holds the root.
     levels: Vec<Buffer<Node>>,
 }
 
 impl MerkleTree {
     /// Returns the tree of an empty sub-table.
-    pub(crate) fn new(geometry: Geometry, subtable: usize) -> Self {
+    pub(crate) fn new(geometry: Geometry, id: TreeId) -> Self {
         let create_level = |level| Buffer::new_zeroed(geometry.get_node_count(level) as usize);
-        Self { subtable, levels: (0..=geometry.depth()).map(create_level).collect() }
+        Self { id, levels: (0..=geometry.depth()).map(create_level).collect() }
     }
 
     /// Computes every hash from the sub-table's `rows`.
     pub(crate) fn hash_all_rows(&mut self, rows: &[Row]) {
-        let subtable = self.subtable;
-        fill_level(&mut self.levels[0], |index| hash_row(subtable, index, &rows[index as usize]));
+        let id = self.id;
+        fill_level(&mut self.levels[0], |index| hash_row(id, index, &rows[index as usize]));
         for level in 1..self.levels.len() {
             let (lower_levels, upper_levels) = self.levels.split_at_mut(level);
             let children: &[Node] = &lower_levels[level - 1];
-            fill_level(&mut upper_levels[0], |index| hash_node(subtable, level as u32, index, children));
+            fill_level(&mut upper_levels[0], |index| hash_node(id, level as u32, index, children));
         }
     }
 
     /// Rehashes the rows at `row_indices` and their ancestors. Returns the sorted changes of the stored values.
-    pub(crate) fn rehash_rows(&mut self, rows: &[Row], row_indices: Vec<u32>) -> Vec<NodeDiff> {
-        let subtable = self.subtable;
+    pub(crate) fn rehash_rows(&mut self, rows: &[Row], row_indices: &[u32]) -> Vec<NodeDiff> {
+        let id = self.id;
         let mut node_diffs = Vec::new();
-        let mut indices = row_indices;
-        let mut hashes = parallel::map_items(&indices, |&index| hash_row(subtable, index, &rows[index as usize]));
+        let mut indices = row_indices.to_vec();
+        let mut hashes = parallel::map_items(&indices, |&index| hash_row(id, index, &rows[index as usize]));
         for level in 1..self.levels.len() as u32 {
             let mut parents: Vec<u32> = indices.iter().map(|&index| get_parent_index(level, index).0).collect();
             parents.sort_unstable();
@@ -86,10 +89,10 @@ impl MerkleTree {
             self.set_hashes(level - 1, &indices, &hashes);
             for (&index, old_value) in parents.iter().zip(&old_values) {
                 let difference = xor_arrays(old_value, &self.get_stored_value(level, index));
-                node_diffs.push(NodeDiff { subtable, level, index, difference });
+                node_diffs.push(NodeDiff { subtable: id.subtable, level, index, difference });
             }
             let children: &[Node] = &self.levels[level as usize - 1];
-            hashes = parallel::map_items(&parents, |&index| hash_node(subtable, level, index, children));
+            hashes = parallel::map_items(&parents, |&index| hash_node(id, level, index, children));
             indices = parents;
         }
         self.set_hashes(self.levels.len() as u32 - 1, &indices, &hashes);
@@ -98,14 +101,14 @@ impl MerkleTree {
 
     /// Returns whether `row` has the hash that the tree holds for the row at `index`.
     pub(crate) fn verify_row(&self, index: u32, row: &Row) -> bool {
-        hash_row(self.subtable, index, row) == self.levels[0][index as usize]
+        hash_row(self.id, index, row) == self.levels[0][index as usize]
     }
 
     /// Returns whether one of `part_count` equal parts of each level's nodes matches their children.
     pub(crate) fn verify_nodes(&self, part_index: usize, part_count: usize) -> bool {
         (1..).zip(self.levels.windows(2)).all(|(level, pair)| {
             let [start, end] = [part_index, part_index + 1].map(|index| pair[1].len() * index / part_count);
-            (start..end).all(|index| hash_node(self.subtable, level, index as u32, &pair[0]) == pair[1][index])
+            (start..end).all(|index| hash_node(self.id, level, index as u32, &pair[0]) == pair[1][index])
         })
     }
 
@@ -150,14 +153,19 @@ fn get_child_hashes(level: u32, index: u32, children: &[Node]) -> [Node; 2] {
     get_child_indices(level, index).map(|child| children.get(child as usize).copied().unwrap_or(EMPTY_HASH))
 }
 
-fn hash_row(subtable: usize, index: u32, row: &Row) -> Node {
-    if *row == [0; ROW_SIZE] { EMPTY_HASH } else { hash_position(subtable, 0, index, row) }
+/// Hashes the form that the whole `row` has in the tree's stripe.
+fn hash_row(id: TreeId, index: u32, row: &Row) -> Node {
+    id.stripe.with_row(row, |row| hash_stripe_row(id, index, row))
 }
 
-fn hash_node(subtable: usize, level: u32, index: u32, children: &[Node]) -> Node {
-    hash_children(subtable, level, index, get_child_hashes(level, index, children))
+fn hash_stripe_row(id: TreeId, index: u32, row: &[u8]) -> Node {
+    if *row == [0; size_of::<Row>()][..row.len()] { EMPTY_HASH } else { hash_position(id, 0, index, row) }
 }
 
-fn hash_children(subtable: usize, level: u32, index: u32, hashes: [Node; 2]) -> Node {
-    if hashes == [EMPTY_HASH; 2] { EMPTY_HASH } else { hash_position(subtable, level, index, hashes.as_flattened()) }
+fn hash_node(id: TreeId, level: u32, index: u32, children: &[Node]) -> Node {
+    hash_children(id, level, index, get_child_hashes(level, index, children))
+}
+
+fn hash_children(id: TreeId, level: u32, index: u32, hashes: [Node; 2]) -> Node {
+    if hashes == [EMPTY_HASH; 2] { EMPTY_HASH } else { hash_position(id, level, index, hashes.as_flattened()) }
 }

@@ -7,9 +7,9 @@ use std::fmt;
 
 use subtle::{Choice, ConditionallySelectable, ConstantTimeEq};
 
-use crate::geometry::{Geometry, NODE_SIZE, ROW_SIZE, Row, SUBTABLE_COUNT, get_parent_index};
-use crate::merkle::{Node, Roots, hash_position};
-use crate::record::{RECORD_SIZE, Record};
+use crate::geometry::{Geometry, NODE_SIZE, SUBTABLE_COUNT, get_parent_index};
+use crate::merkle::{Node, Roots, TreeId, hash_position};
+use crate::stripe::{PartialRecord, Stripe};
 
 /// An answer that must not be used. No variant identifies a row or a sub-table.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -38,15 +38,16 @@ pub enum VerifyError {
 
 /// One row, proven to belong to the roots passed to [`verify_row`].
 #[derive(Clone)]
-pub struct VerifiedRow(Row);
+pub struct VerifiedRow {
+    stripe: Stripe,
+    contents: Vec<u8>,
+}
 
 impl VerifiedRow {
-    /// Returns the record with `hash`. `None` proves absence only if this is its candidate row, and the prefilter of
-    /// the same version gives this sub-table as its [`Location`](crate::Location).
-    pub fn find_record(&self, hash: &[u8; 32]) -> Option<Record> {
-        let (cells, _) = self.0.as_chunks::<RECORD_SIZE>();
-        // Stores recompute the roots from validated records, so a verified cell is empty or well-formed.
-        cells.iter().filter(|cell| cell.starts_with(hash)).find_map(|cell| Record::decode_cell(cell).ok().flatten())
+    /// Returns what the row holds of the record with `hash`. `None` proves absence only if this is its candidate row,
+    /// and the prefilter of the same version names this sub-table.
+    pub fn find_record(&self, hash: &[u8; 32]) -> Option<PartialRecord> {
+        self.stripe.find_record(&self.contents, hash)
     }
 }
 
@@ -63,7 +64,7 @@ pub struct VerifiedRows([VerifiedRow; SUBTABLE_COUNT]);
 
 impl VerifiedRows {
     /// Returns the record with `hash`. `None` proves absence only if the verified rows are its candidate rows.
-    pub fn find_record(&self, hash: &[u8; 32]) -> Option<Record> {
+    pub fn find_record(&self, hash: &[u8; 32]) -> Option<PartialRecord> {
         self.0.iter().find_map(|row| row.find_record(hash))
     }
 }
@@ -92,40 +93,56 @@ pub fn verify_row(
     row: u32,
     answer: &[u8],
 ) -> Result<VerifiedRow, VerifyError> {
-    check_size(answer, geometry.subtable_answer_size())?;
+    verify_stripe_row(geometry, Stripe::WHOLE, roots, subtable, row, answer)
+}
+
+/// Like [`verify_row`], with the `roots` of `stripe` and [`Stripe::get_answer_size`] bytes.
+pub fn verify_stripe_row(
+    geometry: Geometry,
+    stripe: Stripe,
+    roots: &Roots,
+    subtable: u8,
+    row: u32,
+    answer: &[u8],
+) -> Result<VerifiedRow, VerifyError> {
+    check_size(answer, stripe.get_answer_size(geometry))?;
     if usize::from(subtable) >= SUBTABLE_COUNT {
         return Err(VerifyError::SubtableOutOfRange);
     }
     if row >= geometry.row_count() {
         return Err(VerifyError::RowOutOfRange { row_count: geometry.row_count() });
     }
-    let (contents, path) = answer.split_first_chunk::<ROW_SIZE>().expect("an answer starts with a row");
-    let root = compute_root(subtable.into(), row, contents, path.as_chunks().0);
+    let (contents, path) = answer.split_at(stripe.row_size());
+    let root = compute_root(TreeId { stripe, subtable: subtable.into() }, row, contents, path.as_chunks().0);
     let is_valid = Choice::conditional_select(&root.ct_eq(&roots[0]), &root.ct_eq(&roots[1]), Choice::from(subtable));
-    if is_valid.into() { Ok(VerifiedRow(*contents)) } else { Err(VerifyError::RootMismatch) }
+    if is_valid.into() {
+        Ok(VerifiedRow { stripe, contents: contents.to_vec() })
+    } else {
+        Err(VerifyError::RootMismatch)
+    }
 }
 
 fn check_size(answer: &[u8], expected: usize) -> Result<(), VerifyError> {
     if answer.len() == expected { Ok(()) } else { Err(VerifyError::WrongSize { expected, actual: answer.len() }) }
 }
 
-fn compute_root(subtable: usize, row_index: u32, row: &[u8], path: &[Node]) -> Node {
+fn compute_root(tree: TreeId, row_index: u32, row: &[u8], path: &[Node]) -> Node {
     let mut index = row_index;
-    let mut hash = hash_without_branching(subtable, 0, index, row);
+    let mut hash = hash_without_branching(tree, 0, index, row);
     for (level, stored_value) in (1..).zip(path) {
         let (parent_index, is_right_child) = get_parent_index(level, index);
         let right_mask = u8::conditional_select(&0, &0xff, Choice::from(u8::from(is_right_child)));
         let left: Node = std::array::from_fn(|byte| hash[byte] ^ (stored_value[byte] & right_mask));
         let right: Node = std::array::from_fn(|byte| left[byte] ^ stored_value[byte]);
         index = parent_index;
-        hash = hash_without_branching(subtable, level, index, [left, right].as_flattened());
+        hash = hash_without_branching(tree, level, index, [left, right].as_flattened());
     }
     hash
 }
 
 /// Applies the rule for empty subtrees with a mask, so that an empty row takes as long as any other.
-fn hash_without_branching(subtable: usize, level: u32, index: u32, input: &[u8]) -> [u8; NODE_SIZE] {
+fn hash_without_branching(tree: TreeId, level: u32, index: u32, input: &[u8]) -> [u8; NODE_SIZE] {
     let is_empty = input.iter().fold(0, |union, byte| union | byte).ct_eq(&0);
     let mask = u8::conditional_select(&0xff, &0, is_empty);
-    hash_position(subtable, level, index, input).map(|byte| byte & mask)
+    hash_position(tree, level, index, input).map(|byte| byte & mask)
 }

@@ -25,7 +25,7 @@ const EXCEPTION_CODE: u8 = 5;
 const THREAT_CODE_OFFSET: usize = 32;
 const DETAIL_SIZE_OFFSET: usize = 33;
 /// Size of the fields that precede the detail: hash, threat code and detail size.
-const RECORD_HEADER_SIZE: usize = 34;
+pub(crate) const RECORD_HEADER_SIZE: usize = 34;
 /// Maximum size of a [`CompactRecord`].
 pub(crate) const MAX_COMPACT_SIZE: usize = RECORD_HEADER_SIZE + MAX_DETAIL_SIZE;
 

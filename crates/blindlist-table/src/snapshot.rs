@@ -68,7 +68,7 @@ impl Table {
         }
         table.restore_placement(&leaves)?;
         table.check_unique_hashes()?;
-        table.hash_all_rows();
+        table.hash_trees(0);
         Ok(table)
     }
 

@@ -4,10 +4,11 @@ use std::fmt;
 
 use crate::buffer::Buffer;
 use crate::geometry::{CELLS_PER_ROW, Geometry, Row, SUBTABLE_COUNT, Seed, get_candidate_row_ids};
-use crate::merkle::{Node, Roots};
+use crate::merkle::{Node, Roots, TreeId};
 use crate::merkle_tree::MerkleTree;
 use crate::placement::{CellId, Placement, create_placement, find_cells};
 use crate::record::{Change, CompactRecord, RECORD_SIZE, Record};
+use crate::stripe::Stripe;
 
 /// A rejected modification. The table is unchanged.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -40,7 +41,8 @@ pub struct Table {
     pub(crate) placement: Placement,
     /// Indexed by row ID: sub-table 0, then sub-table 1.
     pub(crate) rows: Buffer<Row>,
-    pub(crate) trees: [MerkleTree; SUBTABLE_COUNT],
+    /// The trees of the whole records and then of each stripe, if there are stripes; sub-table 0 first.
+    pub(crate) trees: Vec<MerkleTree>,
 }
 
 impl Table {
@@ -52,7 +54,7 @@ impl Table {
             record_count: 0,
             placement: create_placement(geometry),
             rows: Buffer::new_zeroed(geometry.total_row_count()),
-            trees: std::array::from_fn(|subtable| MerkleTree::new(geometry, subtable)),
+            trees: create_trees(geometry, Stripe::WHOLE).into(),
         }
     }
 
@@ -69,6 +71,22 @@ impl Table {
         Ok(table)
     }
 
+    /// Returns the table with `stripe_count`, which is 1 or [`MAX_STRIPE_COUNT`](crate::MAX_STRIPE_COUNT).
+    pub fn with_stripes(mut self, stripe_count: u8) -> Self {
+        self.trees.truncate(SUBTABLE_COUNT);
+        let stripes = Stripe::iter_all(stripe_count).filter(|&stripe| stripe != Stripe::WHOLE);
+        self.trees.extend(stripes.flat_map(|stripe| create_trees(self.geometry, stripe)));
+        if self.record_count > 0 {
+            self.hash_trees(SUBTABLE_COUNT);
+        }
+        self
+    }
+
+    /// Returns the number of stripes, which is 1 if slots read whole records.
+    pub fn stripe_count(&self) -> u8 {
+        (self.trees.len() / SUBTABLE_COUNT - 1).max(1) as u8
+    }
+
     /// Returns the dimensions.
     pub fn geometry(&self) -> Geometry {
         self.geometry
@@ -79,9 +97,23 @@ impl Table {
         self.seed
     }
 
-    /// Returns the Merkle root of each sub-table.
+    /// Returns the Merkle root of each sub-table of whole records.
     pub fn roots(&self) -> Roots {
-        self.trees.each_ref().map(MerkleTree::root)
+        self.get_roots(Stripe::WHOLE)
+    }
+
+    /// Returns the Merkle root of each sub-table of `stripe`, which the table must have.
+    pub fn get_roots(&self, stripe: Stripe) -> Roots {
+        std::array::from_fn(|subtable| self.get_tree(stripe, subtable).root())
+    }
+
+    /// Returns the roots of each stripe, or nothing if `stripe_count` is 1.
+    pub fn list_stripe_roots(&self) -> Vec<Roots> {
+        self.trees.as_chunks().0[1..].iter().map(|trees| trees.each_ref().map(MerkleTree::root)).collect()
+    }
+
+    fn get_tree(&self, stripe: Stripe, subtable: usize) -> &MerkleTree {
+        &self.trees[usize::from(stripe.code()) * SUBTABLE_COUNT + subtable]
     }
 
     /// Returns the number of records.
@@ -106,8 +138,8 @@ impl Table {
 
     /// Returns the stored value, `left_hash XOR right_hash`, of node `index` at `level` (1 to `depth`). It is zero for
     /// an `index` in the padding beyond [`Geometry::get_node_count`]. `level` 0 gives the hash of row `index`.
-    pub fn get_node(&self, subtable: usize, level: u32, index: u32) -> Node {
-        self.trees[subtable].get_stored_value(level, index)
+    pub fn get_node(&self, stripe: Stripe, subtable: usize, level: u32, index: u32) -> Node {
+        self.get_tree(stripe, subtable).get_stored_value(level, index)
     }
 
     /// Returns what the XOR of both operators' shares equals for `rows`, which must be below `row_count`.
@@ -117,9 +149,14 @@ impl Table {
 
     /// Returns `row` (below `row_count`) of `subtable` (0 or 1), followed by its authentication path.
     pub fn read_row_answer(&self, subtable: usize, row: u32) -> Vec<u8> {
-        let mut answer = get_subtable_rows(&self.rows, subtable)[row as usize].to_vec();
+        self.read_stripe_answer(Stripe::WHOLE, subtable, row)
+    }
+
+    /// Like [`Table::read_row_answer`], for one of the table's stripes.
+    pub fn read_stripe_answer(&self, stripe: Stripe, subtable: usize, row: u32) -> Vec<u8> {
+        let mut answer = stripe.with_row(&get_subtable_rows(&self.rows, subtable)[row as usize], <[u8]>::to_vec);
         for level in 1..=self.geometry.depth() {
-            answer.extend(self.get_node(subtable, level, self.geometry.get_ancestor_index(row, level)));
+            answer.extend(self.get_node(stripe, subtable, level, self.geometry.get_ancestor_index(row, level)));
         }
         answer
     }
@@ -154,9 +191,10 @@ impl Table {
             .map(|cell| cell as CellId)
     }
 
-    pub(crate) fn hash_all_rows(&mut self) {
-        for (subtable, tree) in self.trees.iter_mut().enumerate() {
-            tree.hash_all_rows(get_subtable_rows(&self.rows, subtable));
+    /// Computes every hash of the trees from `first_index` on.
+    pub(crate) fn hash_trees(&mut self, first_index: usize) {
+        for tree in &mut self.trees[first_index..] {
+            tree.hash_all_rows(get_subtable_rows(&self.rows, tree.id.subtable));
         }
     }
 }
@@ -174,6 +212,10 @@ impl fmt::Debug for Table {
         let mut fields = formatter.debug_struct("Table");
         fields.field("geometry", &self.geometry).field("record_count", &self.record_count).finish_non_exhaustive()
     }
+}
+
+fn create_trees(geometry: Geometry, stripe: Stripe) -> [MerkleTree; SUBTABLE_COUNT] {
+    std::array::from_fn(|subtable| MerkleTree::new(geometry, TreeId { stripe, subtable }))
 }
 
 pub(crate) fn get_subtable_rows(rows: &[Row], subtable: usize) -> &[Row] {

@@ -10,6 +10,7 @@ use crate::merkle_tree::NodeDiff;
 use crate::parallel;
 use crate::placement::{CellId, PlacementEdit, RowSummary, Source, UndoLog, get_cell_id};
 use crate::record::{CompactRecord, RECORD_SIZE, Record, get_cell_hash};
+use crate::stripe::{STRIPE_ROW_SIZE, Stripe};
 use crate::table::{Table, TableError, get_subtable_rows};
 
 /// A delta with more than one entry per this many rows is written to a new table instead of producing a diff. With
@@ -22,13 +23,13 @@ const BULK_ENTRY_COUNT: usize = 320_000;
 
 /// The change of one row.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct RowDiff {
+pub struct RowDiff<const SIZE: usize = ROW_SIZE> {
     /// The sub-table, 0 or 1.
     pub subtable: usize,
     /// Index of the row in its sub-table.
     pub index: u32,
     /// Old row XOR new row.
-    pub difference: [u8; ROW_SIZE],
+    pub difference: [u8; SIZE],
 }
 
 /// The XOR of everything that the scan reads in two consecutive tables.
@@ -38,6 +39,41 @@ pub struct TableDiff {
     pub rows: Vec<RowDiff>,
     /// Sorted by sub-table, level and index.
     pub nodes: Vec<NodeDiff>,
+    /// The same for each stripe, if the table has stripes.
+    pub stripes: Vec<StripeDiff>,
+}
+
+/// The part of a [`TableDiff`] for one stripe.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct StripeDiff {
+    rows: Vec<RowDiff<STRIPE_ROW_SIZE>>,
+    nodes: Vec<NodeDiff>,
+}
+
+impl TableDiff {
+    /// Returns the level, index and difference of each changed row and node in `subtable` of `stripe`.
+    pub fn iter_changes(&self, stripe: Stripe, subtable: usize) -> impl Iterator<Item = (u32, u32, &[u8])> {
+        let (whole_rows, stripe_rows, nodes) = match stripe {
+            Stripe::WHOLE => (&self.rows[..], &[][..], &self.nodes),
+            _ => (&[][..], &self.stripes[stripe.index()].rows[..], &self.stripes[stripe.index()].nodes),
+        };
+        let rows = whole_rows.iter().map(RowDiff::describe).chain(stripe_rows.iter().map(RowDiff::describe));
+        let changes =
+            rows.chain(nodes.iter().map(|node| (node.subtable, (node.level, node.index, &node.difference[..]))));
+        changes.filter(move |change| change.0 == subtable).map(|change| change.1)
+    }
+
+    /// Returns the size of the changed rows that workers hold.
+    pub fn get_row_size(&self) -> usize {
+        let stripe_sizes = self.stripes.iter().map(|stripe| stripe.rows.len() * STRIPE_ROW_SIZE);
+        if self.stripes.is_empty() { self.rows.len() * ROW_SIZE } else { stripe_sizes.sum() }
+    }
+}
+
+impl<const SIZE: usize> RowDiff<SIZE> {
+    fn describe(&self) -> (usize, (u32, u32, &[u8])) {
+        (self.subtable, (0, self.index, &self.difference))
+    }
 }
 
 /// The result of [`Table::apply_delta`]. Without a diff it holds the whole previous table, so drop it when done.
@@ -91,10 +127,11 @@ impl Applied {
         })
     }
 
-    /// Returns the same as [`Applied::diff`] and releases the undo state.
+    /// Returns what workers need of [`Applied::diff`], which in a striped table is only the stripes.
     pub fn into_diff(self) -> Option<TableDiff> {
         match self.undo {
-            Undo::Patch { diff, .. } => Some(diff),
+            Undo::Patch { diff, .. } if diff.stripes.is_empty() => Some(diff),
+            Undo::Patch { diff, .. } => Some(TableDiff { stripes: diff.stripes, ..TableDiff::default() }),
             Undo::Replace(_) => None,
         }
     }
@@ -189,23 +226,37 @@ impl Table {
         });
         rows.retain(|row| row.difference != [0; ROW_SIZE]);
         undo_log.commit(&mut self.placement);
-        let nodes = self.xor_rows(&rows);
-        Ok(Undo::Patch { diff: TableDiff { rows, nodes }, undo_log, record_count: self.record_count })
+        let stripes = Stripe::iter_all(self.stripe_count()).filter(|&stripe| stripe != Stripe::WHOLE);
+        let stripe_rows: Vec<_> = stripes.map(|stripe| self.derive_row_diffs(stripe, &rows)).collect();
+        let mut node_diffs = self.xor_rows(&rows).into_iter();
+        let nodes = node_diffs.next().expect("every table has the trees of its whole records");
+        let stripes = stripe_rows.into_iter().zip(node_diffs).map(|(rows, nodes)| StripeDiff { rows, nodes }).collect();
+        Ok(Undo::Patch { diff: TableDiff { rows, nodes, stripes }, undo_log, record_count: self.record_count })
     }
 
-    /// XORs `row_diffs` into the rows and updates the trees.
-    fn xor_rows(&mut self, row_diffs: &[RowDiff]) -> Vec<NodeDiff> {
+    /// Returns the change of `stripe` for each of `row_diffs`, which are not applied yet.
+    fn derive_row_diffs(&self, stripe: Stripe, row_diffs: &[RowDiff]) -> Vec<RowDiff<STRIPE_ROW_SIZE>> {
+        parallel::map_items(row_diffs, |&RowDiff { subtable, index, ref difference }| {
+            // The position of a chunk depends on the detail's size, so a stripe is not linear in the row.
+            let old_row = &get_subtable_rows(&self.rows, subtable)[index as usize];
+            let [old, new] = [old_row, &xor_arrays(old_row, difference)].map(|row| stripe.derive_row(row));
+            RowDiff { subtable, index, difference: xor_arrays(&old, &new) }
+        })
+    }
+
+    /// XORs `row_diffs` into the rows, and returns the changed nodes of the whole records and of each stripe.
+    fn xor_rows(&mut self, row_diffs: &[RowDiff]) -> Vec<Vec<NodeDiff>> {
         let row_count = self.geometry.row_count() as usize;
         let mut row_indices: [Vec<u32>; SUBTABLE_COUNT] = Default::default();
         for diff in row_diffs {
             xor_into(&mut self.rows[diff.subtable * row_count + diff.index as usize], &diff.difference);
             row_indices[diff.subtable].push(diff.index);
         }
-        let mut node_diffs = Vec::new();
-        for (subtable, indices) in row_indices.into_iter().enumerate() {
-            node_diffs.append(&mut self.trees[subtable].rehash_rows(get_subtable_rows(&self.rows, subtable), indices));
-        }
-        node_diffs
+        let node_diffs = parallel::map_chunks(&mut self.trees, 1, parallel::is_large(row_diffs.len()), |_, trees| {
+            let subtable = trees[0].id.subtable;
+            trees[0].rehash_rows(get_subtable_rows(&self.rows, subtable), &row_indices[subtable])
+        });
+        node_diffs.chunks(SUBTABLE_COUNT).map(<[_]>::concat).collect()
     }
 
     /// Returns a new table with the result of `delta`, except for its `record_count`.
@@ -216,7 +267,7 @@ impl Table {
         geometry: Geometry,
         seed: &Seed,
     ) -> Result<Self, TableError> {
-        let mut successor = Self::new(geometry, *seed);
+        let mut successor = Self::new(geometry, *seed).with_stripes(self.stripe_count());
         let undo_log = if (geometry, *seed) == (self.geometry, self.seed) {
             successor.placement = self.placement.clone();
             place_edits(&mut successor.placement, edits)?
@@ -245,7 +296,7 @@ impl Table {
             }
         });
         undo_log.commit(&mut successor.placement);
-        successor.hash_all_rows();
+        successor.hash_trees(0);
         Ok(successor)
     }
 

@@ -43,13 +43,18 @@ fn get_batch_size(generation: &Generation, settings: &OperatorSettings) -> usize
         * usize::from(generation.slots_per_request)
 }
 
+/// Scans batches of `batch_size` slots for each stripe.
 fn run_slice_benchmark(
+    generation: &Generation,
     settings: &OperatorSettings,
     backend: Backend,
     (record_count, batch_size, thread_count): (u64, usize, usize),
     min_duration: Duration,
 ) -> Result<BenchmarkReport> {
-    let options = BenchmarkOptions { data_shard_count: settings.data_shards, min_duration, ..Default::default() };
+    let stripe_count = generation.get_stripe_count();
+    let batch_size = batch_size * usize::from(stripe_count);
+    let options =
+        BenchmarkOptions { data_shard_count: settings.data_shards, stripe_count, min_duration, ..Default::default() };
     Ok(run_benchmark(record_count, batch_size, thread_count, backend, options)?)
 }
 
@@ -60,14 +65,16 @@ pub fn measure_scan_rate(spec: &DeploymentSpec, backend: Backend, thread_count: 
     let DeploymentSpec { generation, settings, .. } = spec;
     let record_count = generation.max_records.min(PLAN_RECORDS_PER_THREAD * thread_count as u64);
     let measure_machine_rate = |batch_size, min_duration| -> Result<f64> {
-        let report = run_slice_benchmark(settings, backend, (record_count, batch_size, thread_count), min_duration)?;
+        let report =
+            run_slice_benchmark(generation, settings, backend, (record_count, batch_size, thread_count), min_duration)?;
         Ok(report.slots_per_second * report.table_bytes as f64)
     };
     let batch_size = if settings.get_assignment().is_pool() {
         let slots_per_second =
             measure_machine_rate(QUICK_BATCH_SIZE, Duration::ZERO)? / get_scanned_bytes(generation, settings)?;
         let pass_seconds = PASS_SHARE_OF_TIMEOUT * settings.reply_timeout().as_secs_f64();
-        ((slots_per_second * pass_seconds) as usize).clamp(1, MAX_POOL_BATCH_SIZE)
+        ((slots_per_second * pass_seconds) as usize / usize::from(generation.get_stripe_count()))
+            .clamp(1, MAX_POOL_BATCH_SIZE)
     } else {
         CODED_BATCH_SIZE
     };
@@ -85,6 +92,7 @@ pub fn find_scan_shortfall(
     cpu_count: usize,
 ) -> Result<Option<String>> {
     let report = run_slice_benchmark(
+        generation,
         settings,
         backend,
         (QUICK_RECORD_COUNT.min(generation.max_records), QUICK_BATCH_SIZE, 1),

@@ -3,7 +3,7 @@
 use anyhow::Result;
 use blindlist_protocol::messages::batch::BatchLayout;
 use blindlist_protocol::{DeploymentSpec, Generation, LinkProfile, OperatorSettings};
-use blindlist_table::{ROW_SIZE, SUBTABLE_COUNT};
+use blindlist_table::{SUBTABLE_COUNT, Stripe};
 
 /// CPU seconds per slot in one frontend, on a client link with one slot per request.
 const FRONTEND_SECONDS_PER_SLOT: f64 = 32e-6;
@@ -99,6 +99,7 @@ pub fn create_batch_layout(spec: &DeploymentSpec) -> Result<BatchLayout> {
 
 /// Returns the row bytes that a cell scans for one slot, parity included.
 pub fn get_scanned_bytes(generation: &Generation, settings: &OperatorSettings) -> Result<f64> {
-    let table_bytes = f64::from(generation.validate()?.row_count()) * (SUBTABLE_COUNT * ROW_SIZE) as f64;
+    let row_size = Stripe::new(generation.get_stripe_count(), 0).row_size();
+    let table_bytes = f64::from(generation.validate()?.row_count()) * (SUBTABLE_COUNT * row_size) as f64;
     Ok(table_bytes * settings.get_assignment().get_scan_factor())
 }

@@ -31,6 +31,7 @@ impl ScanCost {
     fn measure(backend: Backend) -> Result<Self> {
         let settings = DeploymentSpec::new(Profile::Small, PROBE_RECORD_COUNT)?.settings;
         let options = BenchmarkOptions {
+            stripe_count: 1,
             data_shard_count: settings.data_shards,
             parity_shard_count: settings.parity_shards,
             range_count: settings.row_ranges,

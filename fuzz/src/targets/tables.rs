@@ -116,7 +116,7 @@ pub fn run_answer(input: &[u8]) -> bool {
     let verified_row = verify_row(TABLE.geometry(), &TABLE.roots(), subtable, row, row_answer);
     assert_eq!(verified_row.is_ok(), row_answer == TABLE.read_row_answer(subtable.into(), row));
     let hash = compute_hash(index);
-    verified.map(|rows| assert_eq!(rows.find_record(&hash), TABLE.get_record(&hash))).is_ok()
+    verified.map(|rows| assert_eq!(rows.find_record(&hash), TABLE.get_record(&hash).as_ref().map(Into::into))).is_ok()
 }
 
 pub fn create_prefilter_seeds() -> Vec<Vec<u8>> {

@@ -43,10 +43,10 @@ impl ClientNode {
         self.filter_deadline = now + VERSION_TIMEOUT;
     }
 
-    /// Gives the queue the version and the outcomes, and takes up to `lookup_count` lookups.
+    /// Gives the queue the version and the outcomes, and takes a lookup, if there is one, for each of `lookup_count` slots.
     ///
     /// Returns `None` if another thread holds a lock.
-    pub(super) fn exchange_with_queue(&mut self, now: Time, lookup_count: usize) -> Option<Vec<Lookup>> {
+    pub(super) fn exchange_with_queue(&mut self, now: Time, lookup_count: usize) -> Option<Vec<Option<Lookup>>> {
         self.slots.expire_requests(now, self.links.each_ref().map(OperatorLink::get_serving_mask));
         let mut state = try_lock(&self.shared.state)?;
         let QueueState { queue, link_status: status, protection, filter_updates, unsaved_statements, .. } = &mut *state;
@@ -68,8 +68,8 @@ impl ClientNode {
         self.version_deadline =
             (now >= version.valid_until).then(|| self.version_deadline.unwrap_or(now + VERSION_TIMEOUT));
         let (global_refusal, cause) = self.find_outage(now).unzip();
-        let dummy_cause = self.versions.get_dummy_version().map(|_| ProtectionCause::LookupsFailing);
-        protection.set_link_state(cause.or(dummy_cause), self.slots.counters);
+        let is_failing = self.versions.get_dummy_version().is_some() || self.slots.stripe_health.has_failing_stripe();
+        protection.set_link_state(cause.or(is_failing.then_some(ProtectionCause::LookupsFailing)), self.slots.counters);
         protection.report_change(now, &view);
         drop(view);
         let has_unsaved_state = !self.keys.unsaved_statements.is_empty();
@@ -89,11 +89,13 @@ impl ClientNode {
             let expiry = get_answer_expiry(&self.versions, &self.keys, lookup.version);
             queue.accept_outcome(now, SlotOutcome { lookup, result, expiry });
         }
+        queue.update_expiry(|number| get_answer_expiry(&self.versions, &self.keys, number));
         queue.set_version(version);
         queue.accept_refusal(now, global_refusal);
         *status = self.create_status();
         self.exchange_time = self.get_next_exchange_time(now, version.valid_until, status.needs_filter_file);
-        let lookups = std::iter::from_fn(|| queue.take_lookup(now)).take(lookup_count).collect();
+        let get_stripe = |slot_index| self.slots.get_stripe(self.sequence, slot_index);
+        let lookups = (0..lookup_count as u16).map(|index| queue.take_lookup(now, get_stripe(index))).collect();
         let has_deferred_work = queue.has_deferred_work(now);
         self.has_filter_work |=
             has_new_files || has_unsaved_state || has_deferred_work || !is_filter_updating && queue.needs_planning(now);

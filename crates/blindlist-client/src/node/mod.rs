@@ -121,6 +121,7 @@ impl ClientNode {
         now: Now,
     ) -> (Self, Checker) {
         let (trust, layout) = (store.load_trust(&config.trust), config.layout);
+        let sequence = draw_first_sequence(&trust, &mut *random);
         let mut directories = Operator::BOTH.map(|operator| {
             DirectoryTracker::new(operator, Arc::clone(&config.directories[operator.index()]), now.time)
         });
@@ -158,7 +159,7 @@ impl ClientNode {
             step: TickState::Idle,
             schedule: Schedule::new(now.time, trust.link_profile().request_interval()),
             last_tick_time: now.time,
-            sequence: 0,
+            sequence,
             send_times: VecDeque::new(),
             exchange_time: now.time,
             version_deadline: None,
@@ -197,11 +198,12 @@ impl ClientNode {
             );
         }
         self.slots.reset_sequences();
+        let sequence = draw_first_sequence(&self.shared.trust, &mut *self.random);
         self.versions.restart();
         // The ranges of a lane request follow from earlier chunks, with which an operator could mark the device.
         self.fetcher.set_target(None);
         self.send_times.clear();
-        (self.sequence, self.step, self.last_tick_time) = (0, TickState::Idle, now);
+        (self.sequence, self.step, self.last_tick_time) = (sequence, TickState::Idle, now);
         (self.version_deadline, self.exchange_time, self.is_service_full) = (None, now, false);
         self.silence = OperatorSilence::new(now + VERSION_TIMEOUT);
         self.start_joining(now, reason);
@@ -309,5 +311,13 @@ impl Drop for ClientNode {
     fn drop(&mut self) {
         self.shared.stop_checks(self.last_tick_time);
         self.shared.stop_threads();
+    }
+}
+
+/// Returns the sequence number of new links. It is random among the stripes, so that a mass reconnection loads all of them.
+fn draw_first_sequence(trust: &Trust, random: &mut dyn Random) -> u32 {
+    match trust.link_profile().stripe_count {
+        1 => 0,
+        stripe_count => random.next_below(stripe_count.into()) as u32,
     }
 }

@@ -3,13 +3,18 @@
 use std::collections::{HashMap, VecDeque};
 
 use blindlist_runtime::Time;
-use blindlist_table::Record;
+use blindlist_table::PartialRecord;
 
 /// The SHA-256 of an expression.
 pub(crate) type Hash = [u8; 32];
 
-/// A verified answer: the record, or `None` if the expression is not listed.
-pub(crate) type Answer = Option<Box<Record>>;
+/// A verified answer: what has arrived of the record, or `None` if the expression is not listed.
+pub(crate) type Answer = Option<Box<PartialRecord>>;
+
+/// Returns whether `answer` is a threat whose detail needs further stripes. No result has the detail of an exception.
+pub(super) fn needs_detail(answer: &Answer) -> bool {
+    answer.as_ref().is_some_and(|record| record.kind().threat_type().is_some() && record.missing_chunks() != 0)
+}
 
 pub(super) type AnswerCache = [HashMap<LookupTarget, Answer>; 2];
 

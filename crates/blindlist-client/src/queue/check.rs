@@ -6,6 +6,7 @@ use blindlist_runtime::Time;
 use blindlist_table::ThreatType;
 use blindlist_url::{CanonicalUrl, CheckTarget, UrlDefect, hash_expression};
 
+use super::caller::needs_detail;
 use super::findings::{Findings, is_cancelled};
 use super::{Answer, FreshVersion, Hash, LookupTarget};
 use crate::versions::RUN_SLOT_COUNT;
@@ -66,10 +67,14 @@ pub(crate) struct Check {
     pub(super) is_admitted: bool,
     /// The queue's `overtake_count` from which one more lookup that overtakes this check could make it time out.
     pub(super) overtake_limit: u64,
+    /// The number of the version that this attempt looks up.
+    pub(super) version: u64,
     /// The lookups of this attempt that have no answer yet.
     pub(super) remaining_count: usize,
     /// Whether this attempt leaves out lookups, so that it can only prove that the URL is listed.
     pub(super) has_deferred_targets: bool,
+    /// Whether any attempt has found a record that one striped slot does not hold.
+    pub(super) has_long_detail: bool,
     pub(super) findings: Findings,
     /// What the provisional updates have reported.
     suspicion: Suspicion,
@@ -107,8 +112,10 @@ impl Check {
             attempt: 0,
             is_admitted: false,
             overtake_limit: u64::MAX,
+            version: 0,
             remaining_count: 0,
             has_deferred_targets: false,
+            has_long_detail: false,
             findings: Findings::default(),
             suspicion: Suspicion::default(),
             found_threat_type: None,
@@ -136,8 +143,9 @@ impl Check {
         }
     }
 
-    /// Starts an attempt whose plan has the lookups `targets`.
-    pub(super) fn start_attempt(&mut self, targets: &[LookupTarget]) {
+    /// Starts an attempt on `version` whose plan has the lookups `targets`.
+    pub(super) fn start_attempt(&mut self, version: u64, targets: &[LookupTarget]) {
+        self.version = version;
         let open_targets = if self.has_applied_exceptions { &[] } else { targets };
         self.findings = Findings::new(open_targets.iter().filter_map(|target| self.find_index(&target.hash)).collect());
     }
@@ -160,7 +168,7 @@ impl Check {
 
     /// Sends [`CheckUpdate::FirstMatch`] once, if the check has a threat of `version` that no exception can cancel.
     pub(super) fn report_first_match(&mut self, now: Time, version: FreshVersion) {
-        if self.suspicion.verified_threat_type.is_none()
+        if !self.is_decided()
             && let Some(found) = self.url.as_ref().and_then(|url| self.findings.get_decision(url))
         {
             self.suspicion = Suspicion::new_verified(found.threat_type);
@@ -226,10 +234,29 @@ impl Check {
     pub(super) fn record_answer(&mut self, hash: &Hash, answer: &Answer) {
         let (Some(index), Some(url)) = (self.find_index(hash), &self.url) else { return };
         self.findings.record_kind(url, index, answer.as_ref().map(|record| record.kind()));
-        if let Some(record) = answer {
-            self.findings.record_detail(index, record.detail());
+        if answer.is_some() {
             self.found_threat_type = self.findings.get_threat_type();
         }
+        self.has_long_detail |= needs_detail(answer);
+        self.record_detail(hash, answer);
+    }
+
+    /// Records the detail of `answer`, if it is whole.
+    pub(super) fn record_detail(&mut self, hash: &Hash, answer: &Answer) {
+        if let Some((index, detail)) = self.find_index(hash).zip(answer.as_ref().and_then(|record| record.get_detail()))
+        {
+            self.findings.record_detail(index, detail);
+        }
+    }
+
+    /// Returns whether the check has reported a verified decision.
+    pub(super) fn is_decided(&self) -> bool {
+        self.suspicion.verified_threat_type.is_some()
+    }
+
+    /// Returns whether the check has every decision of `version`, and the whole of its most specific record.
+    pub(super) fn has_whole_record(&self, version: u64) -> bool {
+        self.version == version && self.remaining_count == 0 && self.findings.has_whole_record()
     }
 
     pub fn send_answer(self, now: Time, FreshVersion { number: version, valid_until }: FreshVersion) {

@@ -7,6 +7,7 @@ use std::mem;
 use blindlist_runtime::Time;
 
 use super::caller::{AnswerCache, Waiter};
+use super::details::DetailLookup;
 use super::{Answer, Check, CheckQueue, FreshVersion, Lookup, LookupTarget};
 use crate::{CallerId, Refusal};
 
@@ -35,21 +36,28 @@ struct RetiredState {
 pub(super) struct DeferredWork {
     outcomes: Vec<SlotOutcome>,
     retired: Vec<RetiredState>,
+    /// The unfinished details of versions that the links have left, each with the end of its freshness.
+    retired_details: Vec<(DetailLookup, Time)>,
 }
 
 impl CheckQueue {
     /// The link thread's [`complete_lookup`](Self::complete_lookup).
     pub fn accept_outcome(&mut self, now: Time, outcome: SlotOutcome) {
-        let Lookup { caller, version, target } = outcome.lookup;
-        let Some(waiters) = self.callers.get(&caller).and_then(|caller| caller.waiters.get(&(version, target))) else {
-            return;
-        };
+        let Lookup { caller, version, target, .. } = outcome.lookup;
+        let waiters = self.callers.get(&caller).and_then(|caller| caller.waiters.get(&(version, target)));
+        let waiters =
+            waiters.into_iter().chain(self.details.find(&outcome.lookup).map(|detail| &detail.waiters)).flatten();
         let get_weight = |waiter: &Waiter| self.checks.get(&waiter.check_serial).map_or(1, Check::get_weight);
-        if waiters.iter().take(MAX_LOOKUP_WEIGHT + 1).map(get_weight).sum::<usize>() <= MAX_LOOKUP_WEIGHT {
+        if waiters.take(MAX_LOOKUP_WEIGHT + 1).map(get_weight).sum::<usize>() <= MAX_LOOKUP_WEIGHT {
             self.deliver_outcome(now, outcome);
         } else {
             self.deferred.outcomes.push(outcome);
         }
+    }
+
+    /// Updates the end of the present version's freshness, which `get_expiry` gives for its number.
+    pub fn update_expiry(&mut self, get_expiry: impl FnOnce(u64) -> Time) {
+        self.version.valid_until = get_expiry(self.version.number);
     }
 
     /// Adopts the version that the links name.
@@ -60,8 +68,13 @@ impl CheckQueue {
         if version.number < self.version.number {
             // Their numbers may name other versions from now on.
             self.deferred.outcomes.iter_mut().for_each(|outcome| outcome.expiry = Time(0));
+            self.deferred.retired_details.iter_mut().for_each(|(_, expiry)| *expiry = Time(0));
         }
         if version.number != self.version.number {
+            let is_successor = version.number > self.version.number;
+            let expiry = if is_successor { self.version.valid_until } else { Time(0) };
+            let details = self.details.take_unfinished(is_successor);
+            self.deferred.retired_details.extend(details.into_iter().map(|detail| (detail, expiry)));
             if self.is_small() {
                 self.unplan_queued_lookups();
             }
@@ -90,17 +103,21 @@ impl CheckQueue {
     pub fn has_deferred_work(&self, now: Time) -> bool {
         !self.deferred.outcomes.is_empty()
             || !self.deferred.retired.is_empty()
+            || !self.deferred.retired_details.is_empty()
             || self.get_next_deadline().is_some_and(|deadline| deadline <= now || self.global_refusal.is_some())
     }
 
     /// Does what the link thread has left. The link thread must not call this.
     pub fn run_deferred_work(&mut self, now: Time) {
-        let DeferredWork { outcomes, retired } = mem::take(&mut self.deferred);
+        let DeferredWork { outcomes, retired, retired_details } = mem::take(&mut self.deferred);
         outcomes.into_iter().for_each(|outcome| self.deliver_outcome(now, outcome));
         for RetiredState { caller, version, queue, .. } in retired {
             let Some(caller) = self.callers.get_mut(&caller) else { continue };
             let waiters = queue.into_iter().filter_map(|target| caller.waiters.remove(&(version, target)));
             self.unplanned.extend(waiters.flatten());
+        }
+        for (DetailLookup { lookup, waiters, .. }, valid_until) in retired_details {
+            self.abandon_details(now, waiters, FreshVersion { number: lookup.version, valid_until });
         }
         self.refuse_due_checks(now);
     }

@@ -9,7 +9,8 @@ use crate::{Decision, Match};
 struct Threat {
     expression_index: usize,
     threat_type: ThreatType,
-    detail: String,
+    /// `None` until it is whole.
+    detail: Option<String>,
 }
 
 /// An index is that of an expression of the check's URL. An exception precedes the entries that it cancels.
@@ -46,7 +47,7 @@ impl Findings {
             RecordKind::Threat(_) if is_cancelled(url, index, &self.exception_indices) => {}
             RecordKind::Threat(threat_type) => {
                 let position = self.threats.partition_point(|threat| threat.expression_index < index);
-                self.threats.insert(position, Threat { expression_index: index, threat_type, detail: String::new() });
+                self.threats.insert(position, Threat { expression_index: index, threat_type, detail: None });
             }
         }
     }
@@ -54,8 +55,17 @@ impl Findings {
     /// Adds the `detail` of the record that [`record_kind`](Self::record_kind) has received for `index`.
     pub fn record_detail(&mut self, index: usize, detail: &str) {
         if let Some(threat) = self.threats.iter_mut().find(|threat| threat.expression_index == index) {
-            detail.clone_into(&mut threat.detail);
+            threat.detail = Some(detail.to_owned());
         }
+    }
+
+    pub fn lacks_details(&self) -> bool {
+        self.threats.iter().any(|threat| threat.detail.is_none())
+    }
+
+    /// Returns whether the most specific threat is decided and has its detail.
+    pub fn has_whole_record(&self) -> bool {
+        self.iter_decided_threats().next().is_some_and(|threat| threat.detail.is_some())
     }
 
     pub fn get_exception_indices(&self) -> &[usize] {
@@ -81,14 +91,14 @@ impl Findings {
         Some(Decision { expression: url.get_expression(threat.expression_index)?, threat_type: threat.threat_type })
     }
 
-    /// Returns the threats that no unanswered lookup can cancel, most specific first.
+    /// Returns the threats that no unanswered lookup can cancel, most specific first, up to one that lacks its detail.
     pub fn list_matches(&self, url: &CanonicalUrl) -> Vec<Match> {
         // This runs on the link thread, where building every expression of a long URL would delay the next request.
         let create_match = |threat: &Threat| {
             let expression = url.get_expression(threat.expression_index)?;
-            Some(Match { expression, threat_type: threat.threat_type, detail: threat.detail.clone() })
+            Some(Match { expression, threat_type: threat.threat_type, detail: threat.detail.clone()? })
         };
-        self.iter_decided_threats().filter_map(create_match).collect()
+        self.iter_decided_threats().map_while(create_match).collect()
     }
 
     fn iter_decided_threats(&self) -> impl Iterator<Item = &Threat> {

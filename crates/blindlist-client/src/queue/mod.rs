@@ -4,6 +4,8 @@
 mod caller;
 mod check;
 mod deferred;
+mod delivery;
+mod details;
 mod findings;
 mod slot_rate;
 
@@ -12,12 +14,14 @@ use std::mem;
 use std::ops::Bound;
 
 use blindlist_runtime::Time;
+use blindlist_table::Stripe;
 
 pub(crate) use self::caller::{Answer, Hash, LookupTarget};
-use self::caller::{Caller, Waiter};
+use self::caller::{Caller, Waiter, needs_detail};
 pub(crate) use self::check::{Check, CheckMode, PrefixMatch};
 use self::deferred::DeferredWork;
 pub(crate) use self::deferred::SlotOutcome;
+use self::details::DetailLookups;
 use self::findings::Findings;
 pub(crate) use self::slot_rate::SlotRate;
 use crate::answered_version::AnsweredVersion;
@@ -34,6 +38,8 @@ pub(crate) struct Lookup {
     pub caller: CallerId,
     pub version: u64,
     pub target: LookupTarget,
+    /// The stripe of its slot, if it only collects a detail.
+    pub detail_stripe: Option<Stripe>,
 }
 
 /// A version and the end of its freshness.
@@ -55,6 +61,7 @@ pub(crate) struct CheckQueue {
     /// The checks that wait for a fresh version, for its prefilter, or to be planned for them.
     unplanned: Vec<Waiter>,
     deferred: DeferredWork,
+    details: DetailLookups,
     callers: BTreeMap<CallerId, Caller>,
     /// The caller that got the most recent slot.
     last_served: CallerId,
@@ -77,6 +84,7 @@ impl CheckQueue {
             next_serial: 0,
             unplanned: Vec::new(),
             deferred: DeferredWork::default(),
+            details: DetailLookups::default(),
             callers: BTreeMap::new(),
             last_served: CallerId::default(),
             overtake_count: 0,
@@ -96,6 +104,11 @@ impl CheckQueue {
         self.callers.values().map(|caller| caller.queue.len()).sum()
     }
 
+    /// Returns the records whose detail is being collected.
+    pub fn count_pending_details(&self) -> usize {
+        self.details.len()
+    }
+
     pub fn get_capacity(&self) -> usize {
         self.capacity
     }
@@ -103,19 +116,30 @@ impl CheckQueue {
     /// Answers `check` from the cache and queues the `targets` that remain. Without `targets` it waits to be planned.
     pub fn submit_check(&mut self, now: Time, mut check: Check, mut targets: Option<Vec<LookupTarget>>) {
         let version = self.version.number;
-        check.start_attempt(targets.as_deref().unwrap_or_default());
+        check.start_attempt(version, targets.as_deref().unwrap_or_default());
+        let caller_id = check.caller;
+        let create_lookup = |target| Lookup { caller: caller_id, version, target, detail_stripe: None };
+        let mut details = Vec::new();
         if let (Some(targets), Some(caller)) = (&mut targets, self.callers.get_mut(&check.caller)) {
             caller.last_used = now;
-            targets.retain(|target| {
-                caller.get_cached_answer(target).map(|answer| check.record_answer(&target.hash, answer)).is_none()
+            targets.retain(|&target| {
+                let partial = self.details.find(&create_lookup(target)).map(|detail| &detail.record);
+                let answer = partial.filter(|record| record.is_some()).or_else(|| caller.get_cached_answer(&target));
+                details.extend(answer.filter(|answer| needs_detail(answer)).map(|answer| (target, answer.clone())));
+                answer.map(|answer| check.record_answer(&target.hash, answer)).is_none()
             });
             check.remove_disproved_matches(targets);
         }
         check.report_suspected(now);
+        let repeats_detail = self.slot_rate.stripe_count > 1 && check.is_decided();
         if let Some(targets) = &mut targets {
-            check.defer_excess_targets(targets, self.capacity);
+            // The slots for which the client is sure to keep a version suffice for one long record.
+            let capacity = if repeats_detail && check.has_long_detail { 1 } else { self.capacity };
+            check.defer_excess_targets(targets, capacity);
         }
-        if targets.take_if(|targets| targets.is_empty()).is_some() && self.answered_version.record_answer(version) {
+        if targets.take_if(|targets| targets.is_empty() && !check.findings.lacks_details()).is_some()
+            && self.answered_version.record_answer(version)
+        {
             return check.send_answer(now, self.version);
         }
         check.report_first_match(now, self.version);
@@ -127,8 +151,14 @@ impl CheckQueue {
         check.attempt += 1;
         let waiter = Waiter { check_serial, attempt: check.attempt };
         let caller = self.callers.entry(check.caller).or_default();
-        if let Some(targets) = targets {
+        if let Some(mut targets) = targets {
             (check.remaining_count, check.is_admitted) = (targets.len(), true);
+            if repeats_detail {
+                details.extend(targets.drain(..).map(|target| (target, None)));
+            }
+            for (target, record) in details {
+                self.details.get_or_insert(create_lookup(target), record).waiters.push(waiter);
+            }
             let queued_repeat_count = if caller.queue.is_empty() { 0 } else { caller.repeat_count };
             caller.repeat_count = queued_repeat_count.max(targets.len().saturating_sub(1));
             targets.into_iter().for_each(|target| caller.add_waiter(version, target, waiter));
@@ -158,6 +188,7 @@ impl CheckQueue {
         waiters.sort_unstable();
         let mut checks: Vec<_> = waiters.iter().filter_map(|waiter| self.remove_check(waiter.check_serial)).collect();
         checks.iter_mut().for_each(|check| check.findings = Findings::default());
+        self.details.prune(|waiter| is_waiting(&self.checks, waiter));
         checks
     }
 
@@ -170,9 +201,14 @@ impl CheckQueue {
         }
     }
 
-    /// Returns the lookup for the next slot. Callers take turns, unless an older check needs the slot to finish in time.
-    pub fn take_lookup(&mut self, now: Time) -> Option<Lookup> {
+    /// Returns the lookup for the next slot, which reads `stripe`. Every decision precedes every detail.
+    pub fn take_lookup(&mut self, now: Time, stripe: Stripe) -> Option<Lookup> {
         let version = self.get_fresh_version(now)?;
+        self.take_decision_lookup(version).or_else(|| self.details.take_lookup(version, stripe))
+    }
+
+    /// Callers take turns, unless an older check needs the slot to finish in time.
+    fn take_decision_lookup(&mut self, version: u64) -> Option<Lookup> {
         let later_callers = self.callers.range((Bound::Excluded(self.last_served), Bound::Unbounded));
         let (&next, _) = later_callers.chain(&self.callers).find(|(_, caller)| !caller.queue.is_empty())?;
         let first_serials =
@@ -184,43 +220,18 @@ impl CheckQueue {
         let caller = if may_overtake { next } else { oldest };
         self.overtake_count += u64::from(caller != oldest);
         self.last_served = caller;
-        Some(Lookup { caller, version, target: self.callers.get_mut(&caller)?.queue.pop_front()? })
-    }
-
-    /// Delivers the verified answer of a slot whose version is fresh until `expiry`, or queues the lookup again.
-    pub fn complete_lookup(&mut self, now: Time, lookup: Lookup, outcome: Result<Answer, Refusal>, expiry: Time) {
-        let Some(caller) = self.callers.get_mut(&lookup.caller) else { return };
-        let Some(mut waiters) = caller.waiters.remove(&(lookup.version, lookup.target)) else { return };
-        waiters.retain(|waiter| is_waiting(&self.checks, waiter));
-        let is_current = lookup.version == self.version.number;
-        match outcome {
-            Ok(answer) => {
-                if is_current {
-                    caller.cache_answer(lookup.target, answer.clone(), self.cache_capacity);
-                }
-                waiters.into_iter().for_each(|waiter| self.deliver_answer(now, waiter, &lookup, &answer, expiry));
-            }
-            Err(reason) => {
-                for waiter in &waiters {
-                    self.checks.entry(waiter.check_serial).and_modify(|check| check.refusal = reason);
-                }
-                if !is_current {
-                    self.unplanned.extend(waiters);
-                } else if !waiters.is_empty() {
-                    caller.waiters.insert((lookup.version, lookup.target), waiters);
-                    caller.queue.push_front(lookup.target);
-                }
-            }
-        }
+        Some(Lookup { caller, version, target: self.callers.get_mut(&caller)?.queue.pop_front()?, detail_stripe: None })
     }
 
     /// Refuses the checks whose deadline has passed.
     pub fn expire_checks(&mut self, now: Time) {
         let check_count = self.checks.len();
         let has_version = self.get_fresh_version(now).is_some();
-        while let Some((&serial, _)) = self.checks.first_key_value().filter(|(_, check)| check.deadline <= now)
-            && let Some(check) = self.remove_check(serial)
-        {
+        while let Some((&serial, _)) = self.checks.first_key_value().filter(|(_, check)| check.deadline <= now) {
+            if self.answer_with_whole_records(now, serial, self.version) {
+                continue;
+            }
+            let Some(check) = self.remove_check(serial) else { break };
             let reason = if has_version || self.global_refusal.is_some() {
                 check.refusal
             } else {
@@ -271,6 +282,7 @@ impl CheckQueue {
     fn prune_waiters(&mut self) {
         let is_waiting = |waiter: &Waiter| is_waiting(&self.checks, waiter);
         self.unplanned.retain(is_waiting);
+        self.details.prune(is_waiting);
         self.callers.values_mut().for_each(|caller| caller.prune_queue(self.version.number, is_waiting));
     }
 
@@ -326,22 +338,6 @@ impl CheckQueue {
             self.callers.remove(&oldest);
         }
         Ok(())
-    }
-
-    fn deliver_answer(&mut self, now: Time, waiter: Waiter, lookup: &Lookup, answer: &Answer, expiry: Time) {
-        let Some(check) = self.checks.get_mut(&waiter.check_serial) else { return };
-        check.record_answer(&lookup.target.hash, answer);
-        check.remaining_count -= 1;
-        let version = FreshVersion { number: lookup.version, valid_until: expiry };
-        if check.remaining_count > 0 {
-            check.report_first_match(now, version);
-        } else if check.has_deferred_targets && !check.findings.has_decision()
-            || !self.answered_version.record_answer(lookup.version)
-        {
-            self.unplanned.push(waiter);
-        } else if let Some(check) = self.remove_check(waiter.check_serial) {
-            check.send_answer(now, version);
-        }
     }
 
     fn remove_check(&mut self, check_serial: u64) -> Option<Check> {

@@ -8,6 +8,8 @@ use blindlist_protocol::LinkProfile;
 pub(crate) struct SlotRate {
     pub request_interval: Duration,
     pub slots_per_request: usize,
+    /// The most slots that a whole record takes.
+    pub stripe_count: u8,
     /// The longest time from a request to its answers.
     pub deadline: Duration,
 }
@@ -15,7 +17,12 @@ pub(crate) struct SlotRate {
 impl SlotRate {
     pub fn new(link_profile: &LinkProfile) -> Self {
         let (request_interval, deadline) = (link_profile.request_interval(), link_profile.deadline());
-        Self { request_interval, slots_per_request: link_profile.slots_per_request.into(), deadline }
+        Self {
+            request_interval,
+            slots_per_request: link_profile.slots_per_request.into(),
+            stripe_count: link_profile.stripe_count,
+            deadline,
+        }
     }
 
     /// Returns the slots that are sent and answered within `duration`, whatever the phase of the requests is.

@@ -1,3 +1,5 @@
+mod stripes;
+
 use std::collections::BTreeSet;
 use std::sync::mpsc::{self, Receiver, Sender};
 use std::time::Duration;
@@ -32,8 +34,12 @@ fn match_every_expression(check: &mut Check) {
 impl Fixture {
     fn new(capacity: usize) -> Self {
         let (sender, receiver) = mpsc::channel();
-        let slot_rate =
-            SlotRate { request_interval: TIMEOUT / 2, slots_per_request: capacity, deadline: Duration::ZERO };
+        let slot_rate = SlotRate {
+            stripe_count: 1,
+            request_interval: TIMEOUT / 2,
+            slots_per_request: capacity,
+            deadline: Duration::ZERO,
+        };
         let queue = CheckQueue::new(slot_rate, capacity, 16);
         let mut fixture = Self { queue, now: Time(1), sender, receiver };
         fixture.set_version(1);
@@ -59,12 +65,12 @@ impl Fixture {
     }
 
     fn take_lookups(&mut self, count: usize) -> Vec<Lookup> {
-        std::iter::from_fn(|| self.queue.take_lookup(self.now)).take(count).collect()
+        std::iter::from_fn(|| self.queue.take_lookup(self.now, Stripe::WHOLE)).take(count).collect()
     }
 
     fn answer(&mut self, lookups: &[Lookup]) {
         for &lookup in lookups {
-            let record = Box::new(Record::new(lookup.target.hash, ThreatType::Malware, "").unwrap());
+            let record = Box::new((&Record::new(lookup.target.hash, ThreatType::Malware, "").unwrap()).into());
             self.queue.complete_lookup(
                 self.now,
                 lookup,
@@ -168,7 +174,8 @@ fn check_of_a_new_caller_is_refused_beyond_the_slots_of_its_timeout_or_the_calle
 /// Check 0 has four lookups. Each of `later_count` further callers checks one URL at a time.
 fn list_timeouts(later_count: u64, change_index: u32) -> Vec<u64> {
     let (mut fixture, tick, mut timeout_ids) = (Fixture::new(5), TIMEOUT / 10, Vec::new());
-    fixture.queue.slot_rate = SlotRate { request_interval: tick, slots_per_request: 1, deadline: tick / 10 };
+    fixture.queue.slot_rate =
+        SlotRate { stripe_count: 1, request_interval: tick, slots_per_request: 1, deadline: tick / 10 };
     fixture.submit(0, 0, "a.b.test/c");
     (1..=later_count).for_each(|caller| fixture.submit(caller, caller, "first.test"));
     for slot_index in 0..20 {
@@ -208,7 +215,8 @@ fn checks_of_a_full_queue_finish_despite_a_new_version() {
 #[test]
 fn largest_check_of_one_caller_leaves_the_share_of_a_second() {
     let (mut fixture, tick) = (Fixture::new(5), TIMEOUT / 10);
-    fixture.queue.slot_rate = SlotRate { request_interval: tick, slots_per_request: 1, deadline: tick / 10 };
+    fixture.queue.slot_rate =
+        SlotRate { stripe_count: 1, request_interval: tick, slots_per_request: 1, deadline: tick / 10 };
     fixture.submit(0, 0, "a.test/b/c/d/e");
     fixture.submit(1, 1, "f.test");
     assert_eq!((fixture.take_outcomes(), fixture.queue.count_queued_lookups()), (Vec::new(), 6));
@@ -219,7 +227,8 @@ fn largest_check_of_one_caller_leaves_the_share_of_a_second() {
 /// A new version follows each slot in `change_indices`.
 fn assert_accepted_checks_finish(checks: &[(u64, &str)], change_indices: &[u32]) {
     let (mut fixture, tick) = (Fixture::new(5), TIMEOUT / 10);
-    fixture.queue.slot_rate = SlotRate { request_interval: tick, slots_per_request: 1, deadline: tick / 10 };
+    fixture.queue.slot_rate =
+        SlotRate { stripe_count: 1, request_interval: tick, slots_per_request: 1, deadline: tick / 10 };
     (0..).zip(checks).for_each(|(id, &(caller, url))| fixture.submit(id, caller, url));
     let accepted_count = checks.len() - fixture.take_outcomes().len();
     assert_ne!(accepted_count, 0);
@@ -400,8 +409,8 @@ fn prefilter_matches_beyond_the_capacity_are_looked_up_until_one_is_listed() {
         let mut check = Check::new(0, CallerId(0), target, fixture.now + TIMEOUT, fixture.sender.clone());
         match_every_expression(&mut check);
         fixture.plan_check(check);
-        while let Some(lookup) = fixture.queue.take_lookup(fixture.now) {
-            let record = Box::new(Record::new(lookup.target.hash, ThreatType::Malware, "").unwrap());
+        while let Some(lookup) = fixture.queue.take_lookup(fixture.now, Stripe::WHOLE) {
+            let record = Box::new((&Record::new(lookup.target.hash, ThreatType::Malware, "").unwrap()).into());
             let answer = listed_hashes.contains(&lookup.target.hash).then_some(record);
             fixture.queue.complete_lookup(fixture.now, lookup, Ok(answer), Time::MAX);
             fixture.set_version(1);
@@ -428,7 +437,7 @@ fn repeated_check_with_more_matches_than_the_capacity_is_answered_from_the_cache
         let lookups = fixture.take_lookups(6);
         assert_eq!(lookups.len(), expected_count);
         for lookup in lookups {
-            let record = Box::new(Record::new(lookup.target.hash, ThreatType::Malware, "").unwrap());
+            let record = Box::new((&Record::new(lookup.target.hash, ThreatType::Malware, "").unwrap()).into());
             fixture.queue.complete_lookup(fixture.now, lookup, Ok(Some(record)), Time::MAX);
         }
         assert_eq!(fixture.take_outcomes(), [(0, Ok(1))]);
@@ -467,7 +476,8 @@ fn link_thread_leaves_the_answers_and_refusals_of_many_checks_to_the_worker() {
 fn answer_from(fixture: &mut Fixture, lookups: &[Lookup], records: &[(&str, RecordKind)]) {
     for &lookup in lookups {
         let found = records.iter().find(|(expression, _)| hash_expression(expression) == lookup.target.hash);
-        let record = found.map(|&(_, kind)| Box::new(Record::new(lookup.target.hash, kind, "detail").unwrap()));
+        let record =
+            found.map(|&(_, kind)| Box::new((&Record::new(lookup.target.hash, kind, "detail").unwrap()).into()));
         fixture.queue.complete_lookup(fixture.now, lookup, Ok(record), Time::MAX);
     }
 }

@@ -66,7 +66,12 @@ impl<'a, Url: AsRef<[u8]>> CheckBatch<'a, Url> {
     pub fn can_submit_check(&self) -> bool {
         let has_capacity = || {
             let status = self.checker.get_status(read_clock());
-            status.queued_lookups < status.queue_capacity / QUEUE_DIVISOR
+            // A whole record can take a slot of each stripe.
+            let (detail_count, slot_count) = match self.accepts_decisions {
+                true => (0, 1),
+                false => (status.pending_details, self.checker.get_link_profile().stripe_count),
+            };
+            status.queued_lookups + detail_count < status.queue_capacity / QUEUE_DIVISOR / usize::from(slot_count)
         };
         !self.unsent_indices.is_empty() && (self.pending_count == 0 || !self.is_queue_full && has_capacity())
     }

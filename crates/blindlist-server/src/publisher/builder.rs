@@ -14,7 +14,7 @@ use super::publication::{Edit, Outcome, PublishError, Request, RequestMode};
 use crate::replica::HistoryError;
 use crate::replica::agreement::SEED_EPOCH;
 use crate::replica::files::VersionFile;
-use crate::replica::list::{List, build_prefilter, describe_prefilter};
+use crate::replica::list::{List, build_prefilter, describe_prefilter, get_layout, list_stripe_roots};
 use crate::replica::metadata::{MetadataDigests, VersionMetadata};
 use crate::replica::seed::{SeedProof, encode_seed_file};
 
@@ -121,7 +121,10 @@ impl VersionBuilder {
         let proposed = match list {
             _ if !is_write => None,
             Some(list) => Some(self.stage_successor(list, &delta, geometry, metadata, &edit.metadata_changes)?),
-            None => Some(self.stage_first_version(list, Table::new(geometry, Seed::default()), delta, metadata)?),
+            None => {
+                let table = Table::new(geometry, Seed::default()).with_stripes(self.trust.link_profile().stripe_count);
+                Some(self.stage_first_version(list, table, delta, metadata)?)
+            }
         };
         Ok((outcome, proposed))
     }
@@ -251,7 +254,8 @@ impl VersionBuilder {
             filter,
             extension: Some(ManifestExtension {
                 history_serial: self.history_serial.into(),
-                ..ManifestExtension::new(table.geometry())
+                layout: get_layout(table),
+                stripe_roots: list_stripe_roots(table),
             }),
         };
         Delegated::sign(manifest, &self.secret)

@@ -6,12 +6,12 @@ use std::sync::{Arc, Mutex, MutexGuard};
 
 use blindlist_protocol::messages::control::SliceAssignment;
 use blindlist_protocol::{
-    ByteArray, Delegated, Digest, FilterDigests, MAX_LIVE_VERSIONS, MIN_LIVE_VERSIONS, Manifest, Trust, VersionId,
-    is_successor_number,
+    ByteArray, Delegated, Digest, FilterDigests, MAX_LIVE_VERSIONS, MIN_LIVE_VERSIONS, Manifest, TableLayout, Trust,
+    VersionId, is_successor_number,
 };
 use blindlist_table::{
     Applied, Delta, Geometry, METADATA_SHARD_COUNT, Metadata, PopularSites, PrefilterApplied, PrefilterError,
-    PrefilterFormat, PrefilterState, ROW_SIZE, SUBTABLE_COUNT, Seed, Table, TableDiff,
+    PrefilterFormat, PrefilterState, ROW_SIZE, SUBTABLE_COUNT, Seed, Stripe, Table, TableDiff,
 };
 
 use super::files::{FileKind, HistoryError, VersionFile, check_field};
@@ -72,8 +72,8 @@ pub(crate) struct ListSummary {
     pub staged_row_count: Option<usize>,
     /// The share of the table's bytes that are not zero, in a sample.
     pub density: f64,
-    /// The geometry of the newest version, staged or saved.
-    pub geometry: Option<Geometry>,
+    /// The layout of the newest version, staged or saved.
+    pub layout: Option<TableLayout>,
 }
 
 pub(crate) struct List {
@@ -124,6 +124,21 @@ pub(crate) fn describe_prefilter(prefilter: &PrefilterState, filter_delta: Optio
     }
 }
 
+/// Returns the table of a snapshot file, with the stripes that its manifest states.
+pub(crate) fn decode_table(trust: &Trust, file: &VersionFile<'_>) -> Result<Table, HistoryError> {
+    let layout = trust.get_layout(file.manifest());
+    Ok(Table::decode_snapshot(layout.geometry, file.payload)?.with_stripes(layout.stripe_count))
+}
+
+/// Returns the roots of the stripes of `table`, as a manifest states them.
+pub(crate) fn list_stripe_roots(table: &Table) -> Vec<[Digest; 2]> {
+    table.list_stripe_roots().into_iter().map(|roots| roots.map(ByteArray)).collect()
+}
+
+pub(crate) fn get_layout(table: &Table) -> TableLayout {
+    TableLayout { geometry: table.geometry(), stripe_count: table.stripe_count() }
+}
+
 fn decode_popular_sites(file: &VersionFile<'_>) -> Result<Option<PopularSites>, HistoryError> {
     Ok((!file.popular_sites.is_empty()).then(|| PopularSites::decode(file.popular_sites)).transpose()?)
 }
@@ -149,7 +164,7 @@ impl List {
 
     /// Rebuilds the table and the prefilter of a snapshot file, and checks them against its manifest.
     pub fn from_snapshot(trust: &Trust, file: &VersionFile<'_>) -> Result<Self, HistoryError> {
-        let table = Table::decode_snapshot(trust.get_layout(file.manifest()).geometry, file.payload)?;
+        let table = decode_table(trust, file)?;
         let popular_sites = decode_popular_sites(file)?.unwrap_or_default();
         let prefilter = build_prefilter(trust, &table, &popular_sites, file.manifest().has_typed_prefilter())?;
         let list = Self::new(table, prefilter, file.apply_metadata(&Metadata::default())?, file.signed.clone());
@@ -280,15 +295,15 @@ impl List {
     /// Clients use every live version, so a worker that restarts must be able to obtain each.
     fn trim_steps(&mut self) {
         // Diffs are kept up to half the size of the table, beyond which a whole slice is about as cheap.
-        let max_row_count = self.table.geometry().row_count() as usize * SUBTABLE_COUNT / 2;
-        let (mut row_count, mut replacement_count) = (0, 0);
+        let max_size = self.table.geometry().row_count() as usize * SUBTABLE_COUNT * ROW_SIZE / 2;
+        let (mut size, mut replacement_count) = (0, 0);
         for (parent_age, step) in (1..).zip(self.steps.iter_mut().rev()) {
-            row_count += step.diff.as_ref().map_or(0, |diff| diff.rows.len());
+            size += step.diff.as_ref().map_or(0, TableDiff::get_row_size);
             replacement_count += usize::from(step.diff.is_none());
             // A pool's worker has room for one replaced table.
             let is_parent_live =
                 parent_age < if replacement_count <= 1 { MAX_LIVE_VERSIONS } else { MIN_LIVE_VERSIONS };
-            step.diff.take_if(|_| !is_parent_live && (row_count > max_row_count || replacement_count > 0));
+            step.diff.take_if(|_| !is_parent_live && (size > max_size || replacement_count > 0));
             step.replacement.take_if(|_| !is_parent_live);
         }
     }
@@ -312,6 +327,8 @@ impl List {
         let number = manifest.number;
         check_field(number, "seed", self.table.seed() == manifest.seed.0)?;
         check_field(number, "Merkle roots", self.table.roots().map(ByteArray) == manifest.roots)?;
+        let stripe_roots = manifest.extension.as_ref().map_or(&[][..], |extension| &extension.stripe_roots);
+        check_field(number, "roots of the stripes", list_stripe_roots(&self.table) == stripe_roots)?;
         check_field(number, "record count", self.table.record_count() == manifest.record_count)?;
         let mut actual = self.describe_prefilter();
         if let (Some(actual), Some(expected), None) = (&mut actual, manifest.filter, &self.staged) {
@@ -448,8 +465,10 @@ impl List {
         let patch_floor =
             if is_table_replaced { self.get_base_id().number + 1 } else { find_floor(|step| step.diff.is_none()) };
         // Records are placed by a hash, so the first rows are a uniform sample.
-        let sample = &self.table.get_rows(0)[..DENSITY_SAMPLE_ROW_COUNT * ROW_SIZE];
+        let rows = &self.table.get_rows(0).as_chunks().0[..DENSITY_SAMPLE_ROW_COUNT];
+        let stripe = Stripe::new(self.table.stripe_count(), 0);
+        let sample: Vec<u8> = rows.iter().flat_map(|row| stripe.with_row(row, <[u8]>::to_vec)).collect();
         let density = sample.iter().filter(|&&byte| byte != 0).count() as f64 / sample.len() as f64;
-        ListSummary { patch_floor, slice_floor, staged_row_count, density, geometry: Some(self.table.geometry()) }
+        ListSummary { patch_floor, slice_floor, staged_row_count, density, layout: Some(get_layout(&self.table)) }
     }
 }

@@ -300,7 +300,8 @@ impl Pipeline {
     }
 
     fn start_snapshot(&mut self, jobs: &Jobs, archive: &Archive) {
-        let max_records = self.summary.geometry.unwrap_or(self.trust.initial_geometry()).max_records();
+        let max_records =
+            self.summary.layout.map_or(self.trust.initial_geometry(), |layout| layout.geometry).max_records();
         let max_replay_size = max_records * RECORD_SIZE as u64 / REPLAY_SIZE_DIVISOR;
         let is_due = archive.coverage.snapshots.last().is_none_or(|last| {
             last / SNAPSHOT_INTERVAL != self.saved / SNAPSHOT_INTERVAL

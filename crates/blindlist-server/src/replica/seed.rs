@@ -46,8 +46,7 @@ pub(crate) fn read_seed_table(disk: &dyn Disk, trust: &Trust) -> Result<Option<(
     let Some(bytes) = read_seed_file(disk)? else { return Ok(None) };
     let (_, snapshot_file): (SeedProof, _) = decode_prefix(open_file(FORMAT, &bytes)?)?;
     let file = VersionFile::decode(trust, FileKind::Snapshot, snapshot_file)?;
-    let (manifest, table) =
-        (file.manifest(), Table::decode_snapshot(trust.get_layout(file.manifest()).geometry, file.payload)?);
+    let (manifest, table) = (file.manifest(), super::list::decode_table(trust, &file)?);
     check_field(manifest.number, "Merkle roots", table.roots().map(ByteArray) == manifest.roots)?;
     Ok(Some((manifest.clone(), table)))
 }

@@ -7,13 +7,13 @@ use blindlist_link::Object;
 use blindlist_protocol::messages::ObjectName;
 use blindlist_protocol::{NodeId, OperatorSettings, Role, Trust, WorkerAssignment, encode};
 use blindlist_runtime::Time;
-use blindlist_scan::{encode_slice, encode_slice_patch, patch_encoded_slice};
-use blindlist_table::RECORD_SIZE;
+use blindlist_scan::{SliceSpec, encode_slice, encode_slice_patch, patch_encoded_slice};
+use blindlist_table::{NODE_SIZE, ROW_SIZE};
 
 use crate::replica::Replica;
 use crate::replica::list::{List, ListSummary};
 use crate::replica::objects::{ObjectCache, create_object};
-use crate::{SliceObject, create_coding, list_slice_specs};
+use crate::{SliceObject, list_slice_specs};
 
 /// Patches and prefilter deltas are small, so several may be queued ahead of the next version.
 const MAX_CONCURRENT_PATCH_BUILDS: usize = 16;
@@ -21,6 +21,9 @@ const MAX_CONCURRENT_PATCH_BUILDS: usize = 16;
 const OBJECT_DELAY_TICKS: usize = 4;
 /// What Merkle nodes and compressed padding add to a table's records, as a share of its size.
 const COMPRESSION_OVERHEAD: f64 = 0.05;
+
+/// The bytes that the index and the Merkle nodes of a changed row add to a patch, on average.
+const ROW_CHANGE_OVERHEAD: usize = 128;
 
 /// An object's name and the index in its cell of the first worker that holds those slices. All cells share the objects.
 type ObjectKey = (ObjectName, usize);
@@ -87,23 +90,24 @@ impl SliceServer {
     /// Returns about how long one lane takes for the staged version of `summary`.
     pub fn estimate_transfer_time(&self, summary: &ListSummary) -> Duration {
         let settings = &self.settings;
-        let Some(coding) = summary.geometry.and_then(|geometry| create_coding(geometry, settings).ok()) else {
+        let Some(specs) = summary.layout.and_then(|layout| list_slice_specs(layout, settings, 0).ok()) else {
             return Duration::ZERO;
         };
-        let slice_size = coding.get_slice_spec(0).encoded_size();
+        let (coding, table_size) = (specs[0].coding(), specs.iter().map(SliceSpec::encoded_size).sum());
+        let stripe_count = specs.len() / self.assignment.get_slice_indices(0).len();
         let size = match (summary.staged_row_count, self.assignment.is_pool()) {
-            // A change affects one record of a row. Its index and its Merkle nodes add about half as much.
-            (Some(row_count), true) => row_count * RECORD_SIZE * 3 / 2,
+            // A change affects one cell of a row in each stripe.
+            (Some(row_count), true) => stripe_count * row_count * (coding.stripe().cell_size() + ROW_CHANGE_OVERHEAD),
             (None, true) => {
-                let table_size = slice_size * coding.partition_count();
-                (table_size as f64 * (summary.density + COMPRESSION_OVERHEAD)) as usize
+                // Only the nodes of one tree are within the overhead.
+                let node_share = (stripe_count - 1) as f64 * NODE_SIZE as f64 / ROW_SIZE as f64;
+                (table_size as f64 * (summary.density + COMPRESSION_OVERHEAD + node_share)) as usize
             }
             // Parity does not compress. Indices and Merkle nodes can double the size of its patch.
-            (Some(row_count), false) => 2 * row_count * coding.get_width(0),
-            (None, false) => slice_size,
+            (Some(row_count), false) => 2 * stripe_count * row_count * coding.get_width(0),
+            (None, false) => table_size,
         };
-        let object_count =
-            if summary.staged_row_count.is_none() { self.assignment.get_slice_indices(0).len() } else { 1 };
+        let object_count = if summary.staged_row_count.is_none() { specs.len() } else { 1 };
         settings.control_interval()
             * (size.div_ceil(settings.worker_lane_bytes) + object_count * OBJECT_DELAY_TICKS) as u32
     }

@@ -42,7 +42,11 @@ struct Replacement {
 
 /// Returns false if the staged version resizes the table beyond what the operator's configuration allows.
 fn is_within_limits(replica: &Replica) -> bool {
-    let new_geometry = replica.summary().geometry.filter(|&geometry| Some(geometry) != replica.get_saved_geometry());
+    let new_geometry = replica
+        .summary()
+        .layout
+        .map(|layout| layout.geometry)
+        .filter(|&geometry| Some(geometry) != replica.get_saved_geometry());
     new_geometry.is_none_or(|geometry| replica.get_layout_limits().check_geometry(geometry).is_ok())
 }
 

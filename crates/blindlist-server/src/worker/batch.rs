@@ -31,6 +31,7 @@ pub(super) struct Answer {
 /// The keys of one slot. The link thread prepares it, because all scan threads wait for the work between two steps.
 pub(super) struct Query {
     pub priority: u8,
+    pub stripe_index: usize,
     pub version: Arc<VersionSlices>,
     /// The key of each sub-table that the worker scans.
     pub keys: Vec<u8>,
@@ -42,20 +43,27 @@ pub(super) struct Query {
 pub(super) struct ScanContext {
     pub scanner: Scanner,
     pub format: SlotFormat,
-    /// The slices of the largest table. Those of any other have the same sub-tables.
-    pub specs: Vec<SliceSpec>,
+    /// The sub-table of each slice of one stripe.
+    pub subtables: Vec<usize>,
 }
 
 impl ScanContext {
+    /// `specs` are the slices of all stripes of any table.
+    pub fn new(scanner: Scanner, format: SlotFormat, specs: &[SliceSpec]) -> Self {
+        let subtables = specs[..specs.len() / usize::from(format.stripe_count)].iter().map(SliceSpec::subtable);
+        Self { scanner, format, subtables: subtables.collect() }
+    }
+
     /// Returns where the answer from the slice of `spec` belongs: several slices form a share, and one is the answer.
     fn get_answer_range(&self, spec: SliceSpec) -> Range<usize> {
-        let start = if self.specs.len() == 1 { 0 } else { self.format.get_share_range(spec.subtable()).start };
+        let start = if self.subtables.len() == 1 { 0 } else { self.format.get_share_range(spec.subtable()).start };
         start..start + spec.coding().slice_answer_size()
     }
 }
 
-/// The queries of one version, each with its remaining slices, oldest first.
+/// The queries of one version and stripe, each with its remaining slices, oldest first.
 struct VersionRun {
+    stripe_index: usize,
     version: Arc<VersionSlices>,
     queries: Vec<(Query, usize)>,
     key_buffer: Vec<u8>,
@@ -73,42 +81,48 @@ impl Batch {
         self.runs.iter().map(|run| run.queries.len()).sum()
     }
 
-    /// Returns whether `query` fits `max_count` keys, to which the padding of each version's last vector counts.
+    /// Returns whether `query` fits `max_count` keys, to which the padding of each run's last vector counts. With
+    /// `is_stripe_limit`, only the keys of its stripe count.
     ///
     /// The most urgent query may start a vector beyond the limit, since other versions could refill theirs for ever.
-    pub fn has_room(&self, query: &Query, max_count: usize, is_most_urgent: bool) -> bool {
-        let padded_count: usize = self.runs.iter().map(|run| run.queries.len().next_multiple_of(CHUNK_KEY_COUNT)).sum();
+    pub fn has_room(&self, query: &Query, max_count: usize, is_stripe_limit: bool, is_most_urgent: bool) -> bool {
+        let runs = self.runs.iter().filter(|run| !is_stripe_limit || run.stripe_index == query.stripe_index);
+        let padded_count: usize = runs.map(|run| run.queries.len().next_multiple_of(CHUNK_KEY_COUNT)).sum();
         let has_padding = |index: usize| !self.runs[index].queries.len().is_multiple_of(CHUNK_KEY_COUNT);
         padded_count < max_count || self.find_run(query).map_or(is_most_urgent, has_padding)
     }
 
     pub fn add_query(&mut self, query: Query, context: &ScanContext) {
         let run_index = self.find_run(&query).unwrap_or_else(|| {
-            let version = Arc::clone(&query.version);
-            self.runs.push(VersionRun { version, queries: Vec::new(), key_buffer: Vec::new() });
+            let (stripe_index, version) = (query.stripe_index, Arc::clone(&query.version));
+            self.runs.push(VersionRun { stripe_index, version, queries: Vec::new(), key_buffer: Vec::new() });
             self.runs.len() - 1
         });
-        self.runs[run_index].queries.push((query, context.specs.len()));
+        self.runs[run_index].queries.push((query, context.subtables.len()));
     }
 
-    /// Scans the next slice, and removes and returns the answers that it completes.
+    /// Scans the next slice of each stripe, and removes and returns the answers that it completes.
     pub fn scan_next_slice(&mut self, context: &ScanContext) -> Vec<Answer> {
-        let (slice_index, specs) = (self.next_slice_index, &context.specs);
-        self.next_slice_index = (slice_index + 1) % specs.len();
-        let key_index = specs[slice_index].subtable() - specs[0].subtable();
+        let (position, subtables) = (self.next_slice_index, &context.subtables);
+        self.next_slice_index = (position + 1) % subtables.len();
+        let key_index = subtables[position] - subtables[0];
         // The versions of one table become adjacent, and so share a pass.
-        self.runs.sort_by_key(|run| run.version.id);
-        let runs = self.runs.iter_mut().map(|VersionRun { version, queries, key_buffer }| {
-            let spec = version.table.format.specs[slice_index];
-            let (key_size, range) =
-                (get_key_size(spec.coding().geometry().row_count()), context.get_answer_range(spec));
-            let key_start = key_index * key_size;
-            key_buffer.clear();
-            queries.iter().for_each(|(query, _)| key_buffer.extend_from_slice(&query.keys[key_start..][..key_size]));
-            let answers = queries.iter_mut().map(|(query, _)| &mut query.answer.bytes[range.clone()]).collect();
-            KeyRun { version, keys: key_buffer, answers }
-        });
-        scan_slice(&context.scanner, slice_index, runs.collect());
+        self.runs.sort_by_key(|run| (run.stripe_index, run.version.id));
+        for runs in self.runs.chunk_by_mut(|left, right| left.stripe_index == right.stripe_index) {
+            let slice_index = runs[0].stripe_index * subtables.len() + position;
+            let runs = runs.iter_mut().map(|VersionRun { version, queries, key_buffer, .. }| {
+                let spec = version.table.format.specs[slice_index];
+                let key_size = get_key_size(spec.coding().geometry().row_count());
+                let (key_start, range) = (key_index * key_size, context.get_answer_range(spec));
+                key_buffer.clear();
+                queries
+                    .iter()
+                    .for_each(|(query, _)| key_buffer.extend_from_slice(&query.keys[key_start..][..key_size]));
+                let answers = queries.iter_mut().map(|(query, _)| &mut query.answer.bytes[range.clone()]).collect();
+                KeyRun { version, keys: key_buffer, answers }
+            });
+            scan_slice(&context.scanner, slice_index, runs.collect());
+        }
         let mut answers = Vec::new();
         for run in &mut self.runs {
             run.queries.iter_mut().for_each(|(_, remaining_count)| *remaining_count -= 1);
@@ -120,6 +134,8 @@ impl Batch {
     }
 
     fn find_run(&self, query: &Query) -> Option<usize> {
-        self.runs.iter().position(|run| Arc::ptr_eq(&run.version, &query.version))
+        self.runs
+            .iter()
+            .position(|run| run.stripe_index == query.stripe_index && Arc::ptr_eq(&run.version, &query.version))
     }
 }

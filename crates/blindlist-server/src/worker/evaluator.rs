@@ -75,9 +75,10 @@ impl Evaluator {
             load: LoadControl::new(
                 settings,
                 layout.slot_count,
+                format.stripe_count.into(),
                 options.backend.get_block_key_count(&specs[0].coding()),
             ),
-            job: ScanJob::new(Rotation::new(ScanContext { scanner: options.scanner, format, specs }), executor),
+            job: ScanJob::new(Rotation::new(ScanContext::new(options.scanner, format, &specs)), executor),
             answers: vec![VecDeque::new(); settings.get_frontend_count(link_profile)],
             member_count: link_profile.frontends_per_client.into(),
             seen_tags: Default::default(),
@@ -125,6 +126,7 @@ impl Evaluator {
         self.load.record_arrivals(1);
         self.arrivals.push(Query {
             priority: header.priority,
+            stripe_index: self.format.get_stripe(address.sequence.get(), address.slot_index.get()).index(),
             version: Arc::clone(version),
             keys: subtable_keys,
             answer: Answer { destination, bytes: vec![0; self.layout.answer_size] },

@@ -28,7 +28,6 @@ use blindlist_protocol::messages::keys::KeyFragmentHeader;
 use blindlist_protocol::{ConfigError, NodeConfig, NodeSecret, Role, STORE_COUNT};
 use blindlist_runtime::{Node, Now, SocketIndex, Time, Transmit};
 use blindlist_scan::{Backend, Scanner};
-use blindlist_table::{RowDiff, TableDiff};
 use serde::{Deserialize, Serialize};
 use zerocopy::FromBytes;
 
@@ -172,8 +171,7 @@ impl Worker {
     #[doc(hidden)]
     pub fn flip_table_bit(&self) {
         if let Some(version) = self.slices.get_held_keys().first().and_then(|&key| self.slices.find_version(key)) {
-            let row = RowDiff { subtable: 0, index: 0, difference: std::array::from_fn(|index| u8::from(index == 0)) };
-            version.table.corrupt_slices(&TableDiff { rows: vec![row], nodes: Vec::new() });
+            version.table.flip_first_bit();
         }
     }
 

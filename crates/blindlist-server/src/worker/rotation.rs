@@ -105,25 +105,31 @@ impl Rotation {
     }
 
     fn fill_batch(&mut self, batch: &mut Batch, limits: AdmissionLimits) {
-        let free_count = limits.count_free_keys(batch.count_queries(), self.context.specs.len());
+        let free_count = limits.count_free_keys(batch.count_queries(), self.context.subtables.len());
         let count_completions = |deadline: Time| {
             let queue_time = (deadline - limits.completion_time).saturating_sub(limits.queue_margin);
             free_count + (queue_time.as_secs_f64() * limits.queue_speed) as usize
         };
         let is_selected =
             select_queries(self.waiting.iter().map(|query| (get_deadline(query), query.priority)), count_completions);
-        let mut admitted_count = 0;
-        for (query, is_selected) in std::mem::take(&mut self.waiting).into_iter().zip(is_selected) {
-            if is_selected
-                && admitted_count < free_count
-                && batch.has_room(&query, limits.max_active_count, admitted_count == 0)
-            {
-                batch.add_query(query, &self.context);
-                admitted_count += 1;
-            } else {
-                self.waiting.push(query);
+        let mut queries: Vec<_> = std::mem::take(&mut self.waiting).into_iter().zip(is_selected).collect();
+        let (mut admitted_count, stripe_count) = (0, usize::from(self.context.format.stripe_count));
+        // An equal share gives each stripe whole blocks of keys. The room that one stripe leaves then goes to the others.
+        for is_stripe_limit in [true, false].into_iter().take(stripe_count) {
+            let max_count = limits.max_active_count / if is_stripe_limit { stripe_count } else { 1 };
+            for (query, is_selected) in std::mem::take(&mut queries) {
+                if is_selected
+                    && admitted_count < free_count
+                    && batch.has_room(&query, max_count, is_stripe_limit, admitted_count == 0)
+                {
+                    batch.add_query(query, &self.context);
+                    admitted_count += 1;
+                } else {
+                    queries.push((query, is_selected));
+                }
             }
         }
+        self.waiting.extend(queries.into_iter().map(|(query, _)| query));
     }
 
     fn start_step(&mut self, mut batch: Batch, is_overlapped: bool) {

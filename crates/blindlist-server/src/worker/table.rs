@@ -7,8 +7,7 @@ use std::sync::{Arc, Mutex, MutexGuard, RwLock, RwLockReadGuard, Weak};
 
 use blindlist_dpf::Prg;
 use blindlist_protocol::{Manifest, VersionId};
-use blindlist_scan::{Overlay, Scanner, Slice, encode_slice_patch};
-use blindlist_table::TableDiff;
+use blindlist_scan::{Overlay, Scanner, Slice};
 
 use super::table_format::{TableError, TableFormat};
 use super::verification::{compute_checksums, verify_leaves, verify_patches};
@@ -73,7 +72,7 @@ impl VersionLabel {
     }
 }
 
-/// The slices that several versions share: one in a coded cell, and every partition in a pool.
+/// The slices that several versions share: for each stripe, one in a coded cell and every partition in a pool.
 pub(super) struct Table {
     pub format: TableFormat,
     slices: Vec<RwLock<Slice>>,
@@ -139,10 +138,16 @@ impl Table {
         self.format.specs.iter().enumerate().try_for_each(|(index, spec)| self.verify_leaves(index, spec.leaves()))
     }
 
-    /// Applies `diff` without changing the base version, as a memory fault would.
-    pub fn corrupt_slices(&self, diff: &TableDiff) {
+    /// Changes the first bit of the first slice without changing the base version, as a memory fault would.
+    pub fn flip_first_bit(&self) {
+        self.slices[0].write().expect(LOCK_MESSAGE).flip_first_bit();
+    }
+
+    /// Applies `diff` without changing the base version.
+    #[cfg(test)]
+    pub fn corrupt_slices(&self, diff: &blindlist_table::TableDiff) {
         for (slice, spec) in self.slices.iter().zip(&self.format.specs) {
-            let patch = encode_slice_patch(diff, spec);
+            let patch = blindlist_scan::encode_slice_patch(diff, spec);
             slice.write().expect(LOCK_MESSAGE).apply_patches(&[&patch]).expect("the patch was encoded for the slice");
         }
     }

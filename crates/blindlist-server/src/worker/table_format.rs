@@ -103,11 +103,11 @@ impl TableFormat {
         manifest: Option<&Manifest>,
         is_valid: impl FnOnce(&Node) -> bool,
     ) -> Result<(), TableError> {
-        match manifest.filter(|_| self.has_whole_rows) {
-            Some(manifest) if !is_valid(&manifest.roots[self.specs[slice_index].subtable()].0) => {
-                Err(TableError::Mismatch { slice_index, number: manifest.number })
-            }
-            _ => Ok(()),
-        }
+        let (Some(manifest), spec) = (manifest.filter(|_| self.has_whole_rows), self.specs[slice_index]) else {
+            return Ok(());
+        };
+        let is_valid =
+            manifest.get_roots(spec.coding().stripe()).is_some_and(|roots| is_valid(&roots[spec.subtable()]));
+        if is_valid { Ok(()) } else { Err(TableError::Mismatch { slice_index, number: manifest.number }) }
     }
 }

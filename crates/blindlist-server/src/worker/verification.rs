@@ -5,7 +5,7 @@
 use std::ops::Range;
 
 use blindlist_scan::{PatchLevel, Slice, parse_patches};
-use blindlist_table::{LEAF_LEVELS, LEAF_ROWS, Node, ROW_SIZE, compute_root};
+use blindlist_table::{LEAF_LEVELS, LEAF_ROWS, Node, compute_root};
 use rayon::prelude::*;
 use twox_hash::XxHash3_64;
 
@@ -68,8 +68,9 @@ fn verify_rows(slice: &Slice, rows: &[usize], changes: &Changes<'_>, root: &Node
         values
     };
     let levels: Vec<Vec<u8>> = spec.levels().map(read_level).collect();
-    let rows = rows.iter().map(|&row| (row as u32, &levels[0].as_chunks::<ROW_SIZE>().0[row % LEAF_ROWS]));
+    let (stripe, row_size) = (spec.coding().stripe(), spec.coding().get_width(0));
+    let rows = rows.iter().map(|&row| (row as u32, &levels[0][row % LEAF_ROWS * row_size..][..row_size]));
     let get_stored_value =
         |level: u32, index: u32| levels[level as usize].as_chunks().0[index as usize - get_first_index(level)];
-    compute_root(spec.coding().geometry(), spec.subtable(), rows, get_stored_value) == Some(*root)
+    compute_root(spec.coding().geometry(), stripe, spec.subtable(), rows, get_stored_value) == Some(*root)
 }

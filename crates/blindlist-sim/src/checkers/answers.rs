@@ -7,7 +7,7 @@ use blindlist_client::Match;
 use blindlist_protocol::{Operator, Role};
 use blindlist_runtime::Time;
 use blindlist_runtime::simulation::HostId;
-use blindlist_table::RecordKind;
+use blindlist_table::{RecordKind, Stripe};
 use blindlist_url::hash_expression;
 
 use crate::Cluster;
@@ -43,10 +43,12 @@ pub(super) fn find_matches(ledger: &Ledger, url: &str, version: u64) -> Result<V
     Ok(list_uncancelled_expressions(list, url).into_iter().filter_map(find_match).collect())
 }
 
-/// Compares the `matches` of `url` with the contents of `version`.
+/// Compares the `matches` of `url` with the contents of `version`. With stripes, the least specific ones may be missing.
 pub(crate) fn check_answer(ledger: &Ledger, url: &str, version: u64, matches: &[Match]) -> Result<(), String> {
     let expected = find_matches(ledger, url, version)?;
-    if matches == expected {
+    let is_striped =
+        ledger.get_version(version).is_some_and(|saved| saved.manifest().get_roots(Stripe::new(4, 0)).is_some());
+    if matches == expected || is_striped && !matches.is_empty() && expected.starts_with(matches) {
         Ok(())
     } else {
         Err(format!("{url} in version {version} gave {matches:?}; expected {expected:?}"))

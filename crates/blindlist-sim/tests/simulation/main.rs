@@ -13,6 +13,7 @@ mod provisional_sessions;
 mod resizes;
 mod restores;
 mod seeds;
+mod stripes;
 mod version_window;
 mod versions;
 

@@ -5,5 +5,6 @@ mod geometry;
 mod model;
 mod prefilter;
 mod proofs;
+mod stripes;
 mod support;
 mod updates;

@@ -358,7 +358,7 @@ fn located_row_proves_presence_or_absence() {
         let row = get_candidate_rows(table.geometry(), &SEED, &hash)[usize::from(subtable)];
         let answer = table.read_row_answer(subtable.into(), row);
         let record = verify_row(table.geometry(), &table.roots(), subtable, row, &answer).unwrap().find_record(&hash);
-        assert_eq!(record, table.get_record(&hash));
+        assert_eq!(record, table.get_record(&hash).as_ref().map(PartialRecord::from));
         *counts.entry((subtable, record.is_some())).or_insert(0) += 1;
     }
     assert!(counts.len() == 4 && counts.values().all(|&count| count > 1_000), "counts={counts:?}");

@@ -43,7 +43,7 @@ fn stored_nodes_follow_specified_layout() {
             {
                 let [left, right] = get_children(&levels, level, index);
                 let expected: Node = std::array::from_fn(|byte| left[byte] ^ right[byte]);
-                assert_eq!(table.get_node(subtable, level as u32, index as u32), expected);
+                assert_eq!(table.get_node(Stripe::WHOLE, subtable, level as u32, index as u32), expected);
             }
         }
     }

@@ -52,7 +52,9 @@ pub fn apply_changes(table: &mut Table, changes: Vec<Change>) -> Applied {
 /// Looks up `hash` as a client does, through the answer and its proof.
 pub fn look_up_record(table: &Table, hash: &[u8; 32]) -> Option<Record> {
     let rows = get_candidate_rows(table.geometry(), &table.seed(), hash);
-    verify_answer(table.geometry(), &table.roots(), rows, &table.read_answer(rows)).unwrap().find_record(hash)
+    let found =
+        verify_answer(table.geometry(), &table.roots(), rows, &table.read_answer(rows)).unwrap().find_record(hash)?;
+    Some(Record::new(*hash, found.kind(), found.get_detail().unwrap()).unwrap())
 }
 
 pub fn assert_same_table(actual: &Table, expected: &Table) {
@@ -76,8 +78,10 @@ pub fn compute_diff(old: &Table, new: &Table) -> TableDiff {
         }
         for level in 1..=geometry.depth() {
             for index in 0..geometry.get_node_count(level) {
-                let difference =
-                    xor_arrays(&old.get_node(subtable, level, index), &new.get_node(subtable, level, index));
+                let difference = xor_arrays(
+                    &old.get_node(Stripe::WHOLE, subtable, level, index),
+                    &new.get_node(Stripe::WHOLE, subtable, level, index),
+                );
                 diff.nodes.extend(difference.map(|difference| NodeDiff { subtable, level, index, difference }));
             }
         }

@@ -44,6 +44,9 @@ pub struct ScanArguments {
     /// Cut each sub-table into this many row ranges [default: those of a pool worker with whole rows, otherwise 1]
     #[arg(long, value_name = "N")]
     row_ranges: Option<NonZeroUsize>,
+    /// 1 for whole records, or 4
+    #[arg(long, value_name = "N", default_value_t = 1)]
+    stripes: u8,
     /// Half of the slots use a second version that adds this many of the records; 0 for one version [default: one in 10,000]
     #[arg(long, value_name = "N")]
     changes: Option<u64>,
@@ -65,6 +68,7 @@ pub fn run(Command::Scan(arguments): Command) -> Result<ExitCode> {
         data_shard_count: arguments.data_shards.get(),
         parity_shard_count: arguments.parity_shards,
         range_count,
+        stripe_count: arguments.stripes,
         change_count: arguments.changes.unwrap_or(arguments.records / RECORDS_PER_DEFAULT_CHANGE),
         min_duration: Duration::try_from_secs_f64(arguments.seconds).context("invalid --seconds")?,
     };

@@ -59,6 +59,9 @@ pub struct SpecArguments {
     /// Give clients a prefilter
     #[arg(long)]
     prefilter: bool,
+    /// 1, or in profile fleet 4: each slot then gives the decision and a quarter of the detail
+    #[arg(long, value_name = "N", default_value_t = 1)]
+    stripes: u8,
     /// The tick [default: the profile's]
     #[arg(long, value_name = "MS")]
     tick_ms: Option<u32>,
@@ -95,6 +98,7 @@ impl SpecArguments {
                 DeploymentSpec::with_load(profile, max_records, self.tick_ms.unwrap_or(tick_ms), clients, slots)?
             }
         };
+        spec.set_stripe_count(profile, self.stripes)?;
         if self.prefilter {
             spec.generation.prefilter_bits.get_or_insert(DEFAULT_PREFILTER_BITS);
         }

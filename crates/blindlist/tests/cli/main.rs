@@ -15,6 +15,7 @@ mod prefilter;
 mod protection;
 mod resize;
 mod state_directory;
+mod stripes;
 mod truncated_feeds;
 mod urls;
 mod workloads;

@@ -15,7 +15,7 @@ use smallvec::SmallVec;
 use self::coded::CodedCell;
 pub(super) use self::health::{Coverage, WorkerHealth};
 use self::pool::Pool;
-use crate::{create_batch_layout, create_coding};
+use crate::resources::{create_batch_layout, create_max_coding};
 
 /// The keys of one slot on their way to the workers.
 pub(super) struct SlotKeys {
@@ -78,7 +78,7 @@ impl Workers {
             Dispatcher::Pool(Pool::new(trust.link_profile(), settings, layout, ticket_key, group_index, random))
         } else {
             // The zeros that follow the answers from a smaller table decode to the padding of its share.
-            let coding = create_coding(trust.link_profile().get_max_geometry(), settings)?;
+            let coding = create_max_coding(trust.link_profile(), settings)?;
             Dispatcher::Coded(CodedCell::new(coding, trust.link_profile().get_slot_format(), assignment))
         };
         Ok(Self { layout, health: WorkerHealth::new(assignment), dispatcher })

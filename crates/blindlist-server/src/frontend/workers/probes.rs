@@ -1,7 +1,7 @@
 //! Finds a worker of a pool that returns wrong data, which no parity would notice, or whose answers arrive too late.
 //!
-//! A probe is a random key that goes to three workers. It selects half of all rows, so one flipped bit in a worker's
-//! table spoils half of its probes, and the two answers that agree name the third.
+//! A probe is a random key that goes to three workers. It selects half of the rows of a random stripe, so one flipped
+//! bit in a worker's table spoils half of the probes of its stripe, and the two answers that agree name the third.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -12,7 +12,8 @@ use zerocopy::{FromZeros, IntoBytes};
 
 use super::{SlotAnswers, SlotKeys, WorkerHealth};
 
-/// Each frontend probes every worker once in this time, so it misses a flipped bit for a minute once in 2^28 times.
+/// Each frontend probes every worker once in this time, so it misses a flipped bit for a minute once in 2^28 times, or
+/// with four stripes once in 50.
 const ROUND_TIME: Duration = Duration::from_secs(2);
 const WORKERS_PER_PROBE: usize = 3;
 

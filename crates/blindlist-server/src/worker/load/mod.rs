@@ -44,7 +44,9 @@ enum RotationSize {
 pub(super) struct LoadControl {
     speed: SpeedEstimate,
     rotation_size: RotationSize,
+    /// The slices of one stripe. A step scans one of each stripe.
     slice_count: usize,
+    stripe_count: usize,
     tick_interval: Duration,
     reply_timeout: Duration,
     max_rotation_time: Duration,
@@ -63,7 +65,12 @@ pub(super) struct LoadControl {
 }
 
 impl LoadControl {
-    pub fn new(settings: &OperatorSettings, link_slot_count: usize, block_key_count: usize) -> Self {
+    pub fn new(
+        settings: &OperatorSettings,
+        link_slot_count: usize,
+        stripe_count: usize,
+        block_key_count: usize,
+    ) -> Self {
         let (assignment, tick_interval, reply_timeout) =
             (settings.get_assignment(), settings.batch_interval(), settings.reply_timeout());
         let slice_count = assignment.get_slice_indices(0).len();
@@ -71,13 +78,14 @@ impl LoadControl {
         let transit_time = (2 * tick_interval).min(reply_timeout / 2);
         let max_rotation_time = (reply_timeout - transit_time).div_f64(1.0 + 1.6 / slice_count as f64);
         Self {
-            speed: SpeedEstimate::new(tick_interval.min(max_rotation_time / 2)),
+            speed: SpeedEstimate::new(tick_interval.min(max_rotation_time / 2), stripe_count),
             rotation_size: if assignment.is_pool() {
-                RotationSize::Blocks(block_key_count)
+                RotationSize::Blocks(stripe_count * block_key_count)
             } else {
                 RotationSize::AtLeast((4 * settings.groups_per_cell * link_slot_count).max(MIN_CODED_ACTIVE_LIMIT))
             },
             slice_count,
+            stripe_count,
             tick_interval,
             reply_timeout,
             max_rotation_time,
@@ -173,8 +181,8 @@ impl LoadControl {
         if count_keys(MAX_OVERLAP_FRACTION / 2.0) >= block_key_count {
             return (2, count_block_keys(ROTATION_FRACTION / 2.0));
         }
-        // A smaller batch than one vector would not end sooner.
-        (1, count_block_keys(ROTATION_FRACTION).min(max_count).max(CHUNK_KEY_COUNT))
+        // A smaller batch than one vector for each stripe would not end sooner.
+        (1, count_block_keys(ROTATION_FRACTION).min(max_count).max(self.stripe_count * CHUNK_KEY_COUNT))
     }
 
     fn estimate_speed(&self) -> f64 {

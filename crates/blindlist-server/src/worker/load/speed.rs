@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-/// The assumed fixed cost of a rotation is this many keys, which gives an idle worker a speed,
+/// The assumed fixed cost of a rotation is this many keys for each stripe, which gives an idle worker a speed,
 const FIXED_COST_KEY_COUNT: f64 = 128.0;
 /// plus the keys that the worker completes in this time.
 const FIXED_COST_SECONDS: f64 = 0.015;
@@ -14,6 +14,7 @@ const AVERAGING_SECONDS: f64 = 3.0;
 
 /// Exponentially weighted sums of the completed keys and rotations, and of the time that they took.
 pub(super) struct SpeedEstimate {
+    fixed_key_count: f64,
     key_count: f64,
     rotation_count: f64,
     busy_seconds: f64,
@@ -21,8 +22,13 @@ pub(super) struct SpeedEstimate {
 
 impl SpeedEstimate {
     /// Returns the estimate after one empty rotation that took `duration`.
-    pub fn new(duration: Duration) -> Self {
-        Self { key_count: 0.0, rotation_count: 1.0, busy_seconds: duration.as_secs_f64() }
+    pub fn new(duration: Duration, stripe_count: usize) -> Self {
+        Self {
+            fixed_key_count: FIXED_COST_KEY_COUNT * stripe_count as f64,
+            key_count: 0.0,
+            rotation_count: 1.0,
+            busy_seconds: duration.as_secs_f64(),
+        }
     }
 
     /// Records that `fraction` of a rotation with `key_count` keys took `duration`.
@@ -52,7 +58,7 @@ impl SpeedEstimate {
 
     /// Returns the fixed cost of a rotation in keys.
     fn estimate_fixed_cost(&self) -> f64 {
-        FIXED_COST_KEY_COUNT + self.key_count / self.busy_seconds * FIXED_COST_SECONDS
+        self.fixed_key_count + self.key_count / self.busy_seconds * FIXED_COST_SECONDS
     }
 
     fn estimate_marginal_speed(&self) -> f64 {
