@@ -5,7 +5,7 @@
 
 The version expires because it exceeds max_version_age_seconds or, with --revoked, because its publisher key is revoked.
 The stores then restart, and the publisher returns. An agent that was paused throughout wakes. --control leaves out the
-restart of the stores. --one-operator restarts only those of operator A, so that the next number does not jump.
+restart of the stores. --one-operator restarts only those of operator A.
 """
 
 import collections

@@ -350,7 +350,7 @@ def run_rolling(options):
 
 @add_scenario
 def run_restore(options):
-    """The runbook's restore from a backup, which reuses version numbers. Some agents sleep through it."""
+    """The runbook's restore from a backup. Some agents sleep through it."""
     deployment = start_deployment(options, 2, update_ticks=2)
     for generator in iterate_rounds(deployment):
         deployment.stop_publishing()
@@ -385,6 +385,10 @@ def run_restore(options):
             deployment.record_restore(backup_step)
             selection = "" if options.restarts_frontends else '$([[ $party == publisher ]] || echo "$party-store-*")'
             run_shell(f"""set -f; send_files publisher backup.seed
+                for party in publisher a b; do
+                    blindlist init restore --dir $party/$site --seed $party/$site/public/backup.seed --root-key $party/offline/root.toml
+                    send_files $party $party-restore.toml
+                done
                 for party in publisher a b; do blindlist init push --dir $party/$site --seed $party/$site/public/backup.seed; start_nodes $party {selection}; done""")
             deployment.expect("OPS8", deployment.wait_for_nodes(90), "all nodes are ready after the restore")
             deployment.record["restores"][-1]["ready_time"] = time.time()

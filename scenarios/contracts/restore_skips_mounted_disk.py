@@ -27,7 +27,7 @@ def has_bug():
     )
     require(wait_until(lambda: agent.is_listed("listed-7.example"), 60), "the new deployment does not answer")
     runbook.run_sections("Back up")
-    erase_line, restore_lines = read_runbook_blocks("Restore").split("\n", 1)
+    erase_line, restore_lines = "for party in publisher a b; do erase_data $party; done", read_runbook_blocks("Restore")
     directories = run_shell("ls -d */data/g1/*/data").stdout.split()
     runbook.run_commands(erase_line)
     run_shell(f"mkdir -p {' '.join(directories)}")

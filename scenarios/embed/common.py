@@ -167,7 +167,7 @@ class Cluster:
             if node["role"] != "frontend":
                 shutil.rmtree(node["data_directory"], ignore_errors=True)
                 os.makedirs(node["data_directory"])
-                shutil.copy(f"{self.directory}/backup.seed", f"{node['data_directory']}/seed")
+        run_command(BINARY, "cluster", "restore", "--dir", self.directory, "--seed", f"{self.directory}/backup.seed")
         run_command(BINARY, "cluster", "start", "--dir", self.directory, *[node["name"] for node in nodes])
         assert wait_until(
             lambda: all((node["report"] or {}).get("is_ready") for node in self.list_nodes(*roles)), 60

@@ -41,6 +41,11 @@ def test_adoption(directory):
         done
         send_files publisher backup.seed
         for party in publisher a b; do
+            blindlist init restore --dir $party/$site --seed $party/$site/public/backup.seed \
+                --root-key $party/offline/root.toml
+            send_files $party $party-restore.toml
+        done
+        for party in publisher a b; do
             blindlist init push --dir $party/$site --seed $party/$site/public/backup.seed
             start_nodes $party
         done

@@ -451,7 +451,7 @@ class Cluster:
         for name in names:
             shutil.rmtree(f"cluster/data/{name}")
             os.makedirs(f"cluster/data/{name}")
-            shutil.copy("backup.seed", f"cluster/data/{name}/seed")
+        subprocess.run(["blindlist", "cluster", "restore", "--dir", "cluster", "--seed", "backup.seed"], check=True)
         self.start_nodes(*names)
         assert wait_until(lambda: self.is_ready(*names), 60), "the stores are not ready after the restore"
 

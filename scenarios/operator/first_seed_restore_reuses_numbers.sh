@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# B1, OPS8, docs/versions.md "Numbers": a number names one list, also after a restore.
+# B1, OPS8, docs/versions.md "Histories": a number names one list, also after a restore.
 # Trigger: "Restore" runs with first.seed, the only seed file of a deployment that has not exported one.
 # --control: it runs with an exported seed file of the same list.
 source "$(dirname "$0")/common.sh"
@@ -14,6 +14,7 @@ lost_version=$(publish_url lost.example | jq -e .version) || fail_harness "publi
 wait_until 60 has_status lost.example listed || fail_harness "the agent does not follow"
 check_url lost.example
 check_url restored.example
+for party in publisher a b; do erase_data $party; done
 run_sections Restore || fail_harness "the restore failed"
 restored_version=$(publish_url restored.example | jq -e .version) || fail_harness "publish failed after the restore"
 wait_until 60 has_status restored.example listed

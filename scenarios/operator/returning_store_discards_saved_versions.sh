@@ -28,6 +28,7 @@ while compgen -G "$node_directory/data/0000000001-*.snapshot" >/dev/null; do
 done
 stop_nodes $returning_party $returning_node
 cp -a $node_directory previous-disk
+for party in publisher a b; do erase_data $party; done
 run_sections Restore || fail_harness "the restore failed"
 publish_url restored.example | jq -c '{version, added}'
 wait_until 60 has_status restored.example listed || fail_harness "the restored deployment does not answer"

@@ -1,29 +1,16 @@
 #!/usr/bin/env bash
 # ANS5 (bug 1801): a number names one list for ever.
-# Generation 2 is restored twice from its first seed file, and gets another entry after each restore.
+# A deployment is restored twice from its first seed file, and gets another entry after each restore.
 # Trigger: the publisher's clock was an hour ahead while `init seed` ran, and is correct afterwards. Control: it was correct.
 source "$(dirname "$0")/common.sh"
-run_sections "Set up the shell" Plan "Create the sites" "Replace the deployment" Plan "Create the sites" || fail_harness "no site g2"
-if ${is_repeated_seed:-false}; then
-    print_list | on_host publisher blindlist init seed --dir g2 --list - >/dev/null 2>>commands.log || fail_harness "init seed has failed"
-    erase_data publisher &>>commands.log
-fi
+run_sections "Set up the shell" Plan "Create the sites" || fail_harness "no site"
 mount -t tmpfs tmpfs /dev/shm # faketime names its semaphore by the PID.
-$is_control && offset=+0 || offset=${clock_offset:-+1h}
-print_list | on_host publisher faketime -f $offset blindlist init seed --dir g2 --list - >publisher/g2/public/backup.seed 2>>commands.log ||
+$is_control && offset=+0 || offset=+1h
+print_list | on_host publisher faketime -f $offset blindlist init seed --dir g1 --list - >publisher/g1/public/backup.seed 2>>commands.log ||
     fail_harness "init seed has failed"
-cp publisher/g2/public/{backup,first}.seed
-if ${is_repeated_seed:-false}; then
-    send_files publisher publisher-{root,addresses,generation}.toml first.seed
-    # The operators may refuse the file. The restores then use the one that their message asks for.
-    if blindlist init push --dir a/g2 --seed a/g2/public/first.seed 2>&1 | grep -F "ahead of this machine's clock"; then
-        erase_data publisher &>>commands.log
-        print_list | on_host publisher blindlist init seed --dir g2 --list - >publisher/g2/public/backup.seed 2>>commands.log ||
-            fail_harness "init seed has failed"
-        cp publisher/g2/public/{backup,first}.seed
-    fi
-fi
-run_sections "Start the servers" || fail_harness "g2 is not ready"
+cp publisher/g1/public/{backup,first}.seed
+run_sections "Start the servers" || fail_harness "g1 is not ready"
+restore_options=--discard-later-versions
 for host in first.example second.example; do
     run_sections Restore || fail_harness "the restore has failed"
     publish_url $host >$host.json || fail_harness "publish has failed"

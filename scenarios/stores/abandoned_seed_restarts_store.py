@@ -1,11 +1,10 @@
 # seconds: 90
-"""OPS8, docs/operations.md "Restore": a store that returns with its earlier disk restarts and refills by itself.
+"""OPS8, docs/operations.md "Restore": a store that returns with its earlier disk refills by itself.
 
 b-store-2 fails just after it has imported a backup. The others then repeat the restore with an earlier backup, and
-continue without it. With --control they repeat it with the same backup. Stores are restarted as by their units.
+continue without it. With --control they repeat it with the same backup.
 """
 
-import shutil
 from pathlib import Path
 
 from common import IS_CONTROL, STORES, Cluster, log_message, run_checked, run_test, wait_until
@@ -24,9 +23,7 @@ def run_scenario(root: Path) -> str | None:
     def install_backup(names: list[str], backup: str) -> None:
         for name in list(cluster.processes):
             cluster.stop_node(name)
-        for name in names:
-            cluster.erase_data(name)
-            shutil.copy(root / backup, cluster.get_data_directory(name) / "seed")
+        cluster.declare_restore(root / backup, names)
 
     install_backup(REPLICAS, "later")
     cluster.start_nodes(STORES)
@@ -36,20 +33,10 @@ def run_scenario(root: Path) -> str | None:
     cluster.start_nodes(other_names)
     cluster.wait_until_ready()
     cluster.start_node(FAILED_NAME)
-    exit_count = 0
-
-    def supervise_store() -> bool:
-        nonlocal exit_count
-        if cluster.processes[FAILED_NAME].poll() == 75:
-            exit_count += 1
-            cluster.start_node(FAILED_NAME)
-        return cluster.is_ready(FAILED_NAME)
-
-    is_ready = wait_until(supervise_store, 20)
-    log_message(
-        f"exit_count={exit_count} files={[path.name for path in cluster.get_data_directory(FAILED_NAME).iterdir()]}"
-    )
-    return None if is_ready else f"{FAILED_NAME} has exited {exit_count} times and is not ready"
+    version = cluster.get_version("publisher-0")
+    is_ready = wait_until(lambda: cluster.is_ready(FAILED_NAME) and cluster.get_version(FAILED_NAME) >= version, 20)
+    log_message(f"files={[path.name for path in cluster.get_data_directory(FAILED_NAME).iterdir()]}")
+    return None if is_ready else f"{FAILED_NAME} has not reached version {version}"
 
 
 run_test(run_scenario)

@@ -1,5 +1,5 @@
 # seconds: 40
-"""B1, docs/versions.md "Numbers": the numbers after a restore from a backup continue above the lost ones.
+"""B1, docs/versions.md "Histories": the numbers after a restore from a backup continue above the lost ones.
 
 b-store-2 crashes while it holds a staged version, and keeps its disk. Three versions later every other node loses its
 data and is restored from a backup. The stores start 3 s before the publisher, and the agent is paused meanwhile.
@@ -59,9 +59,7 @@ def run_scenario(root: Path) -> str | None:
     for name in lost_names:
         cluster.stop_node(name)
         shutil.rmtree(cluster.get_data_directory(name), ignore_errors=True)
-        if name in [*STORES, "publisher-0"]:
-            cluster.get_data_directory(name).mkdir()
-            shutil.copy(root / "backup", cluster.get_data_directory(name) / "seed")
+    cluster.declare_restore(root / "backup", [name for name in [*STORES, "publisher-0"] if name != SURVIVOR_NAME])
     shutil.rmtree(cluster.directory / "filters")
     cluster.start_nodes([SURVIVOR_NAME, *(name for name in lost_names if name != "publisher-0")])
     time.sleep(3)

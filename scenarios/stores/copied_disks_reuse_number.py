@@ -1,46 +1,70 @@
-# seconds: 120
-"""B1, docs/versions.md "Numbers": a number names one list if a frontend or worker survives a restore.
+# variant: --undeclared
+# seconds: 60
+"""B1, docs/versions.md "Histories" (bug 783): a number names one list if a frontend or worker survives a rollback.
 
-All stores and the publisher restart from file-system copies, while every frontend and worker keeps running.
-A publication waits at the publisher's start. With --control it is sent 4 s later.
+All stores and the publisher restart from file-system copies, while every frontend and worker keeps running, and a
+publication waits at the publisher's start. With --undeclared the restore is declared only after that publication has
+been refused. With --control it is sent 4 s later.
 """
 
 import shutil
+import sys
 import time
+from pathlib import Path
 
-from common import IS_CONTROL, START_TIME, STORES, Cluster, log_message, run_test, wait_until
+from common import IS_CONTROL, REPLICAS, Cluster, log_message, run_checked, run_test, wait_until
 
-REPLICAS = [*STORES, "publisher-0"]
+ROLLBACK_COUNT = 5
 
 
-def run_scenario(root):
+def run_scenario(root: Path) -> str | None:
     cluster = Cluster(root, ["generation.min_version_interval_ms=100"])
     cluster.start_with_list()
     time.sleep(1)
     for name in REPLICAS:
         shutil.copytree(cluster.get_data_directory(name), root / "copies" / name)
-    details_by_version = {}
-    while time.monotonic() - START_TIME < 120:
-        for _ in range(3):
-            detail = f"publication-{len(details_by_version)}"
-            version = cluster.publish_update({"marker.example": detail})
-            log_message(f"publish has confirmed version {version} with {detail}")
-            if version in details_by_version:
-                return f"version {version} was confirmed with {details_by_version[version]} and with {detail}"
-            details_by_version[version] = detail
-        wait_until(
-            lambda: cluster.check_hosts("marker.example")[0].get("version", 0) >= version,
-            40,
-            "the agent does not follow",
-        )
+
+    def stop_replicas() -> None:
         for name in REPLICAS:
             cluster.stop_node(name)
-        for name in REPLICAS:
-            cluster.erase_data(name)
-            shutil.copytree(root / "copies" / name, cluster.get_data_directory(name), dirs_exist_ok=True)
+
+    def start_replicas() -> None:
         cluster.start_nodes(REPLICAS)
         wait_until(lambda: cluster.get_status("publisher-0"), 30, "publisher-0 does not respond")
         time.sleep(4 if IS_CONTROL else 0)
+
+    def get_answer() -> tuple[int | None, list[str]]:
+        answer = cluster.check_hosts("marker.example")[0]
+        return answer.get("version"), [match["detail"] for match in answer["matches"]]
+
+    highest_version = 0
+    for index in range(ROLLBACK_COUNT + 1):
+        for row in range(3):
+            detail = f"publication {index}.{row}"
+            version = cluster.publish_update({"marker.example": detail})
+            if version <= highest_version:
+                return f"version {version} was confirmed after version {highest_version}"
+            highest_version = version
+        log_message(f"publish has confirmed version {version}")
+        wait_until(lambda: get_answer() == (version, [detail]), 40, "the agent does not follow")
+        if index == ROLLBACK_COUNT:
+            break
+        stop_replicas()
+        for name in REPLICAS:
+            cluster.erase_data(name)
+            shutil.copytree(root / "copies" / name, cluster.get_data_directory(name), dirs_exist_ok=True)
+        if "--undeclared" in sys.argv:
+            start_replicas()
+            if cluster.run_update({"marker.example": "undeclared"}, timeout_seconds=4).returncode == 0:
+                return "a version was confirmed after an undeclared rollback"
+            result = cluster.run_update({"marker.example": "undeclared"}, timeout_seconds=4)
+            if "declare a restore" not in result.stderr:
+                return f"publish does not name the cause: {result.stderr}"
+            if (answer := get_answer()) not in ((version, [detail]), (None, [])):
+                return f"the agent answers {answer} after version {version}"
+            stop_replicas()
+        run_checked("cluster", "restore", "--dir", cluster.directory)
+        start_replicas()
     return None
 
 

@@ -1,7 +1,7 @@
 # seconds: 40
 """DUR2: no saved version is lost if a correct operator has at most one old or empty disk.
 
-During a cold start a-store-2 is down and the clocks of operator b are an hour ahead, so the number jumps by those clocks.
+During a cold start a-store-2 is down and the clocks of operator b are an hour ahead.
 All nodes are later restored from an earlier backup with correct clocks, and a record is confirmed. Then operator b and the
 publisher return to their disks from before the restore, and all nodes restart. Operator a keeps all three disks.
 With --control the clocks are correct.
@@ -50,9 +50,7 @@ def run_scenario(root: Path) -> str | None:
     for name in REVERTED_NAMES:
         shutil.copytree(cluster.get_data_directory(name), root / name, ignore=shutil.ignore_patterns("*.sock"))
 
-    for name in REPLICAS:
-        cluster.erase_data(name)
-        shutil.copy(root / "backup", cluster.get_data_directory(name) / "seed")
+    cluster.declare_restore(root / "backup")
     cluster.start_nodes(REPLICAS)
     cluster.wait_until_ready()
     version = cluster.publish_update({"confirmed.example": "confirmed"})
@@ -62,23 +60,11 @@ def run_scenario(root: Path) -> str | None:
         cluster.erase_data(name)
         shutil.copytree(root / name, cluster.get_data_directory(name), dirs_exist_ok=True)
     cluster.start_nodes(REPLICAS)
-    exited_names = []
-
-    def supervise_nodes() -> bool:
-        """Restarts stores like the unit, and erases a publisher that asks for it, like the runbook."""
-        for name in REPLICAS:
-            exit_code = cluster.processes[name].poll()
-            if exit_code == 2 and name == PUBLISHER_NAME:
-                cluster.erase_data(name)
-            if exit_code is not None:
-                exited_names.append(name)
-                cluster.start_node(name)
-        return all(map(cluster.is_ready, REPLICAS))
-
-    is_ready = wait_until(supervise_nodes, 20)
+    is_ready = wait_until(lambda: all(map(cluster.is_ready, REPLICAS)), 20)
+    exited_names = cluster.list_exited_nodes()
     details = cluster.export_details(INTACT_NAMES[0], cluster.list_versions(INTACT_NAMES[0])[-1]) or set()
     log_message(f"is_ready={bool(is_ready)} details={sorted(details)} exited={exited_names}")
-    if set(exited_names) & set(INTACT_NAMES) or "confirmed" not in details:
+    if not is_ready or "confirmed" not in details:
         return f"operator a has abandoned the confirmed version {version}, although its three disks were intact"
     return None
 

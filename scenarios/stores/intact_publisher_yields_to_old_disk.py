@@ -32,9 +32,7 @@ def run_scenario(root: Path) -> str | None:
 
     def restore_backup(label: str) -> tuple[int, set[str]]:
         """Returns the restore's first version and its details, after all replicas have saved it and have stopped."""
-        for name in REPLICAS:
-            cluster.erase_data(name)
-            shutil.copy(root / label, cluster.get_data_directory(name) / "seed")
+        cluster.declare_restore(root / label)
         cluster.start_nodes(REPLICAS)
         cluster.wait_until_ready(REPLICAS)
         version, details = cluster.get_version(PUBLISHER_NAME), cluster.export_details(PUBLISHER_NAME)
@@ -60,23 +58,12 @@ def run_scenario(root: Path) -> str | None:
     cluster.start_nodes(STORES)
     wait_until(lambda: all(map(cluster.get_version, STORES)), 4)
     cluster.start_node(PUBLISHER_NAME)
-    exit_messages = []
-
-    def supervise_nodes() -> bool:
-        """Restarts stores like the unit, and erases a publisher that asks for it, like the runbook."""
-        for name in REPLICAS:
-            exit_code = cluster.processes[name].poll()
-            if exit_code == 2 and name == PUBLISHER_NAME:
-                exit_messages.append(cluster.read_log(name).splitlines()[-1])
-                cluster.erase_data(name)
-            if exit_code is not None:
-                cluster.start_node(name)
-        return all(map(cluster.is_ready, REPLICAS))
-
-    is_ready = wait_until(supervise_nodes, 15)
+    is_ready = wait_until(lambda: all(map(cluster.is_ready, REPLICAS)), 15)
     actual = cluster.export_details(PUBLISHER_NAME)
-    log_message(f"is_ready={bool(is_ready)} expected={sorted(expected)} actual={sorted(actual)} {exit_messages}")
-    if exit_messages or saved_version not in cluster.list_versions(PUBLISHER_NAME):
+    log_message(
+        f"is_ready={bool(is_ready)} expected={sorted(expected)} actual={sorted(actual or ())} exited={cluster.list_exited_nodes()}"
+    )
+    if not is_ready or actual != expected or saved_version not in cluster.list_versions(PUBLISHER_NAME):
         return f"the saved version {saved_version} is lost, although the publisher's disk was intact"
     return None
 

@@ -1,11 +1,10 @@
-# expected-failure: 1443, 1300
 # variant: --split
 # seconds: 60
 """OPS8, DUR3 (bugs 1443, 1300): the nodes agree on one history if all of them restart during a restore's first version.
 
 They have saved that version, but have not yet updated their state files. b-store-2 then starts with its disk from
-before the restore, whose numbers have jumped since the backup. With --split they have not, only two stores of operator
-a have saved the restore's version, and all other nodes have taken that of b-store-2. With --control b-store-2 is empty.
+before the restore, which has followed an earlier restore of the backup. With --split there was none, only two stores of
+operator a have saved the restore's version, and all other nodes have the files of b-store-2. With --control b-store-2 is empty.
 """
 
 import shutil
@@ -29,7 +28,7 @@ def run_scenario(root: Path) -> str | None:
     def wait_for_version(version: int) -> None:
         wait_until(lambda: all(cluster.get_version(name) == version for name in REPLICAS), 20, "a node lags")
 
-    def load_disk(name: str, source: Path, pattern: str = "*") -> None:
+    def load_disk(name: str, source: Path, pattern: str) -> None:
         """Gives the node the seed file, and the files of source whose names match pattern."""
         cluster.erase_data(name)
         shutil.copy(root / "backup", cluster.get_data_directory(name) / "seed")
@@ -45,35 +44,30 @@ def run_scenario(root: Path) -> str | None:
     run_checked("export", "--config", cluster.get_config("publisher-0"), "--seed-file", root / "backup")
     if not IS_SPLIT:
         stop_replicas()
+        cluster.declare_restore(root / "backup")
         cluster.start_nodes(REPLICAS)
         cluster.wait_until_ready(REPLICAS)
     wait_for_version(cluster.publish_update({"later.example": "later"}))
     stop_replicas()
     old_disk = copy_disk(SURVIVOR_NAME, "old")
-    for name in REPLICAS:
-        load_disk(name, root / "absent")
+    cluster.declare_restore(root / "backup")
     cluster.start_nodes(REPLICAS)
     cluster.wait_until_ready(REPLICAS)
     wait_for_version(cluster.get_version("publisher-0"))
     stop_replicas()
     for name in REPLICAS:
-        has_jump = not IS_SPLIT or IS_CONTROL or name in STORES[:2]
-        load_disk(name, copy_disk(name, "restored") if has_jump else old_disk, "[0-9]*")
+        is_restored = not IS_SPLIT or IS_CONTROL or name in STORES[:2]
+        load_disk(name, copy_disk(name, "restored") if is_restored else old_disk, "[0-9h]*")
     cluster.erase_data(SURVIVOR_NAME)
     if not IS_CONTROL:
         shutil.copytree(old_disk, cluster.get_data_directory(SURVIVOR_NAME), dirs_exist_ok=True)
     cluster.start_nodes(REPLICAS)
 
-    def supervise_nodes() -> bool:
-        for name in STORES:
-            if cluster.processes[name].poll() == 75:
-                cluster.start_node(name)
-        return all(map(cluster.is_ready, REPLICAS))
-
-    if not wait_until(supervise_nodes, 40):
+    if not wait_until(lambda: all(map(cluster.is_ready, REPLICAS)), 40):
         return f"the nodes stay at the versions {[cluster.get_version(name) for name in REPLICAS]}"
     cluster.publish_update({"new.example": "new"})
-    return None if "backup" in str(cluster.export_details("a-store-0")) else "the backup's record is missing"
+    details = cluster.export_details("a-store-0")
+    return None if details == {"initial", "backup", "new"} else f"the list has the details {details}"
 
 
 run_test(run_scenario)

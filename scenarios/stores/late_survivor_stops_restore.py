@@ -4,10 +4,9 @@
 
 b-store-2 keeps its disk and is down while the others are restored from a backup. The operators lose their connection
 when operator a has signed its receipts for the first new version. b-store-2 then returns, and so does the connection.
-With --publisher only the publisher follows b-store-2. With --control b-store-2 returns after the connection.
+With --publisher only the publisher hears b-store-2. With --control b-store-2 returns after the connection.
 """
 
-import shutil
 import subprocess
 import sys
 import time
@@ -50,9 +49,7 @@ def run_scenario(root: Path) -> str | None:
     wait_until(lambda: cluster.get_version(SURVIVOR_NAME) == last_version, 20, f"{SURVIVOR_NAME} lags")
     for name in REPLICAS:
         cluster.stop_node(name)
-        if name != SURVIVOR_NAME:
-            cluster.erase_data(name)
-            shutil.copy(root / "backup", cluster.get_data_directory(name) / "seed")
+    cluster.declare_restore(root / "backup", [*RESTORED_STORES, "publisher-0"])
     cluster.start_nodes(RESTORED_STORES)
     wait_until(
         lambda: all(get_details(cluster, name).get("is_voter") for name in RESTORED_STORES),
@@ -85,13 +82,10 @@ def run_scenario(root: Path) -> str | None:
     if IS_CONTROL:
         cluster.start_node(SURVIVOR_NAME)
 
-    def supervise_nodes() -> bool:
-        for name in REPLICAS:
-            if cluster.processes[name].poll() == 75:
-                cluster.start_node(name)
+    def are_replicas_ready() -> bool:
         return all(map(cluster.is_ready, REPLICAS))
 
-    if wait_until(supervise_nodes, 15):
+    if wait_until(are_replicas_ready, 15):
         cluster.publish_update({"new.example": "new"})
         return None
     if cluster.processes["publisher-0"].poll() is not None:
@@ -99,7 +93,7 @@ def run_scenario(root: Path) -> str | None:
     for name in REPLICAS:
         cluster.stop_node(name)
     cluster.start_nodes(REPLICAS)
-    is_ready = wait_until(supervise_nodes, 15)
+    is_ready = wait_until(are_replicas_ready, 15)
     for name in STORES:
         details = get_details(cluster, name)
         log_message(f"{name}: {[(key, details[key]) for key in ('saved_version', 'receipt_version', 'is_vouching')]}")

@@ -1,41 +1,67 @@
-# seconds: 20
-"""B1, docs/versions.md "Numbers" (bug 889): a number names one list after a restore from copies of every disk.
+# variant: --undeclared
+# seconds: 50
+"""B1, docs/versions.md "Histories" (bug 889): copies of every disk cause no wrong answer, and no reused number once declared.
 
-All stores and the publisher restart from file-system copies, and no frontend, worker or prefilter directory reports the
-lost number. With --control they restart with their own disks.
+Every node returns to a file-system copy, so no frontend, worker or prefilter directory reports the lost numbers. Only
+the agent keeps running. With --undeclared the restore is declared only after the numbers have passed the lost ones, and
+the agent must refuse until then. With --control the nodes restart with their own disks.
 """
 
 import shutil
+import sys
 import time
 from pathlib import Path
 
-from common import IS_CONTROL, STORES, Cluster, log_message, run_test
-
-REPLICAS = [*STORES, "publisher-0"]
+from common import IS_CONTROL, Cluster, log_message, run_checked, run_test, wait_until
 
 
 def run_scenario(root: Path) -> str | None:
     cluster = Cluster(root, ["generation.min_version_interval_ms=100"])
-    cluster.start_with_list(REPLICAS)
+    cluster.start_with_list()
+    servers = [name for name in cluster.processes if name != "agent"]
+
+    def stop_servers() -> None:
+        for name in servers:
+            cluster.stop_node(name)
+
+    def start_servers() -> None:
+        cluster.start_nodes(servers)
+        cluster.wait_until_ready(servers)
+
+    def check_marker() -> dict:
+        return cluster.check_hosts("marker.example")[0]
+
     time.sleep(1)
-    for name in REPLICAS:
-        cluster.stop_node(name)
-        shutil.copytree(cluster.get_data_directory(name), root / "copies" / name)
+    stop_servers()
+    shutil.copytree(cluster.directory / "data", root / "copies", ignore=shutil.ignore_patterns("agent"))
     highest_version = 0
     for index in range(3):
-        cluster.start_nodes(REPLICAS)
-        cluster.wait_until_ready(REPLICAS)
-        versions = [cluster.publish_update({"marker.example": f"start {index}, row {row}"}) for row in range(2)]
+        start_servers()
+        versions = [cluster.publish_update({"marker.example": f"start {index}, row {row}"}) for row in range(3)]
         log_message(f"publish has confirmed the versions {versions}")
         if versions[0] <= highest_version:
             return f"version {versions[0]} was confirmed after version {highest_version}"
         highest_version = versions[-1]
-        for name in REPLICAS:
-            cluster.stop_node(name)
-            if not IS_CONTROL:
-                cluster.erase_data(name)
-                shutil.copytree(root / "copies" / name, cluster.get_data_directory(name), dirs_exist_ok=True)
+        if not wait_until(lambda: check_marker().get("version") == highest_version, 40):
+            return f"the agent does not follow: {check_marker()}"
+        stop_servers()
+        if IS_CONTROL:
+            continue
+        for name in servers:
+            shutil.rmtree(cluster.get_data_directory(name), ignore_errors=True)
+        shutil.copytree(root / "copies", cluster.directory / "data", dirs_exist_ok=True)
         shutil.rmtree(cluster.directory / "filters", ignore_errors=True)
+        if "--undeclared" in sys.argv:
+            start_servers()
+            wait_until(lambda: "no restore is declared" in check_marker().get("reason", ""), 20)
+            for row in range(8):
+                version = cluster.publish_update({"marker.example": f"undeclared {row}"})
+                time.sleep(0.5)
+                answers = cluster.check_hosts("marker.example", "unlisted.example", "initial-1.example")
+                if not all("no restore is declared" in answer.get("reason", "") for answer in answers):
+                    return f"at the repeated version {version}, the agent answers {answers}"
+            stop_servers()
+        run_checked("cluster", "restore", "--dir", cluster.directory)
     return None
 
 

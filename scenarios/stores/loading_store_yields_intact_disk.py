@@ -36,9 +36,7 @@ def run_scenario(root: Path) -> str | None:
 
     def restore_backup(label: str) -> tuple[int, set[str]]:
         """Returns the restore's first version and its details, after all replicas have saved it and have stopped."""
-        for name in REPLICAS:
-            cluster.erase_data(name)
-            shutil.copy(root / label, cluster.get_data_directory(name) / "seed")
+        cluster.declare_restore(root / label)
         cluster.start_nodes(REPLICAS)
         cluster.wait_until_ready(REPLICAS)
         wait_until(lambda: len(set(map(cluster.get_version, REPLICAS))) == 1, 20, "a node lags")
@@ -78,23 +76,11 @@ def run_scenario(root: Path) -> str | None:
         time.sleep(1)
         for name in other_names:
             cluster.processes[name].send_signal(signal.SIGCONT)
-    exited_names = []
-
-    def supervise_nodes() -> bool:
-        """Restarts stores like the unit, and erases a publisher that asks for it, like the runbook."""
-        for name in REPLICAS:
-            exit_code = cluster.processes[name].poll()
-            if exit_code == 2 and name == PUBLISHER_NAME:
-                cluster.erase_data(name)
-            if exit_code is not None:
-                exited_names.append(name)
-                cluster.start_node(name)
-        return all(map(cluster.is_ready, REPLICAS))
-
-    is_ready = wait_until(supervise_nodes, 20)
+    is_ready = wait_until(lambda: all(map(cluster.is_ready, REPLICAS)), 20)
+    exited_names = cluster.list_exited_nodes()
     actual = cluster.export_details(INTACT_NAMES[0], cluster.list_versions(INTACT_NAMES[0])[-1]) or set()
     log_message(f"is_ready={bool(is_ready)} expected={sorted(expected)} actual={sorted(actual)} exited={exited_names}")
-    if set(exited_names) & set(INTACT_NAMES):
+    if not is_ready or actual != expected:
         return f"an intact store has abandoned the saved version {saved_version}"
     return None
 

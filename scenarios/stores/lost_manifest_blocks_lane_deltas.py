@@ -6,7 +6,6 @@ A firewall rule widens that interval of two control ticks. After the restore, on
 With --control the frontends have fetched the manifest.
 """
 
-import shutil
 import subprocess
 import time
 from pathlib import Path
@@ -35,8 +34,7 @@ def run_scenario(root: Path) -> str | None:
     time.sleep(1.5)
     for name in REPLICAS:
         cluster.stop_node(name)
-        cluster.erase_data(name)
-        shutil.copy(root / "backup", cluster.get_data_directory(name) / "seed")
+    cluster.declare_restore(root / "backup")
     subprocess.run(["nft", "flush", "ruleset"], check=True)
     cluster.start_nodes(REPLICAS)
     cluster.wait_until_ready()

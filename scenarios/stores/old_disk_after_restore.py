@@ -33,9 +33,7 @@ def run_scenario(root):
     for name in [*STORES, "publisher-0", "publisher-1"]:
         cluster.stop_node(name)
     shutil.copytree(cluster.get_data_directory(RETURNING), root / "old-disk")
-    for name in [*STORES, "publisher-0", "publisher-1"]:
-        cluster.erase_data(name)
-        shutil.copy(root / "backup.seed", cluster.get_data_directory(name) / "seed")
+    cluster.declare_restore(root / "backup.seed", [*STORES, "publisher-0", "publisher-1"])
     cluster.start_nodes([*STORES, "publisher-0"])
     cluster.wait_until_ready()
     confirmed = cluster.publish_update({"after-restore.example": "after-restore"})
@@ -52,12 +50,7 @@ def run_scenario(root):
     if not IS_CONTROL:
         shutil.copytree(root / "old-disk", cluster.get_data_directory(RETURNING), dirs_exist_ok=True)
     cluster.start_node(RETURNING)
-    time.sleep(25)
-    # A node that refuses its disk is replaced, which is an acceptable outcome.
-    if cluster.processes[RETURNING].poll() is not None:
-        cluster.erase_data(RETURNING)
-        cluster.start_node(RETURNING)
-        time.sleep(15)
+    time.sleep(15)
     answer = get_answer()
     result = cluster.run_update({"later.example": "later"}, "publisher-0" if IS_STORE else RETURNING, 15)
     log_message(

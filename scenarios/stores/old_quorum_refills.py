@@ -1,7 +1,7 @@
 # seconds: 30
 """OPS8, DUR3: versions and lookups resume after two stores of an operator return with disks from before a restore.
 
-The publisher restarts with them, so none leads. Stores are restarted as by their units. With --control both disks are empty.
+The publisher restarts with them, so none leads. With --control both disks are empty.
 """
 
 import shutil
@@ -12,7 +12,6 @@ from common import IS_CONTROL, STORES, Cluster, run_checked, run_test, wait_unti
 
 REPLICAS = [*STORES, "publisher-0"]
 RETURNING_NAMES = ["a-store-0", "a-store-1"]
-TEMPORARY_FAILURE_EXIT_CODE = 75
 
 
 def run_scenario(root: Path) -> str | None:
@@ -24,8 +23,7 @@ def run_scenario(root: Path) -> str | None:
     for name in REPLICAS:
         cluster.stop_node(name)
         shutil.copytree(cluster.get_data_directory(name), root / "old-disks" / name)
-        cluster.erase_data(name)
-        shutil.copy(root / "backup.seed", cluster.get_data_directory(name) / "seed")
+    cluster.declare_restore(root / "backup.seed")
     cluster.start_nodes(REPLICAS)
     cluster.wait_until_ready()
     cluster.publish_update({"restored.example": "restored"})
@@ -37,11 +35,7 @@ def run_scenario(root: Path) -> str | None:
             shutil.copytree(root / "old-disks" / name, cluster.get_data_directory(name), dirs_exist_ok=True)
     cluster.start_nodes([*RETURNING_NAMES, "publisher-0"])
 
-    def supervise_replicas() -> bool:
-        cluster.start_nodes([name for name in STORES if cluster.processes[name].poll() == TEMPORARY_FAILURE_EXIT_CODE])
-        return all(map(cluster.is_ready, REPLICAS))
-
-    if not wait_until(supervise_replicas, 60):
+    if not wait_until(lambda: all(map(cluster.is_ready, REPLICAS)), 60):
         return "the stores and the publisher are not ready after 60 s"
     cluster.publish_update({"later.example": "later"})
 

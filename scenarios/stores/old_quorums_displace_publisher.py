@@ -1,7 +1,7 @@
 """DUR2: no saved version is lost "if the publisher has seen the newest version".
 
 After a restore, two stores of each operator restart on their earlier disks, as after the return of a storage system.
-Each node that exits is erased, as its message and "Restore" say. With --control those four disks are empty.
+With --control those four disks are empty.
 """
 
 import shutil
@@ -23,8 +23,7 @@ def run_scenario(root):
     for name in REPLICAS:
         cluster.stop_node(name)
         shutil.copytree(cluster.get_data_directory(name), root / "old-disks" / name)
-        cluster.erase_data(name)
-        shutil.copy(root / "backup.seed", cluster.get_data_directory(name) / "seed")
+    cluster.declare_restore(root / "backup.seed")
     cluster.start_nodes(REPLICAS)
     cluster.wait_until_ready()
     confirmed_version = cluster.publish_update({"restored.example": "restored"})
@@ -41,17 +40,13 @@ def run_scenario(root):
             shutil.copytree(root / "old-disks" / name, cluster.get_data_directory(name), dirs_exist_ok=True)
     cluster.start_nodes(RETURNING_NAMES)
     time.sleep(10)
-    for name in REPLICAS:
-        if cluster.processes[name].poll() is not None:
-            log_message(f"{name}: {cluster.read_log(name).splitlines()[-1]}")
-            cluster.erase_data(name)
-            cluster.start_node(name)
-    time.sleep(5)
     result = cluster.run_update({"later.example": "later"}, timeout_seconds=20)
     time.sleep(5)
     log_message(f"publish exits with {result.returncode}; {cluster.check_hosts('restored.example', 'lost.example')}")
-    if not any("restored" in (cluster.export_details(name, confirmed_version) or ()) for name in REPLICAS):
-        return f"no node holds the confirmed version {confirmed_version}"
+    if result.returncode != 0:
+        return f"no version is saved; exited nodes: {cluster.list_exited_nodes()}"
+    if not all("restored" in (cluster.export_details(name, confirmed_version) or ()) for name in REPLICAS):
+        return f"a node lacks the confirmed version {confirmed_version}"
     return None
 
 

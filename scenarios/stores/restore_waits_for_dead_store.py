@@ -1,7 +1,5 @@
 """OPS8, AVA2: a restore finishes while one of the six stores is down. With --control all six start."""
 
-import shutil
-
 from common import IS_CONTROL, STORES, Cluster, log_message, run_checked, run_test, wait_until
 
 REPLICAS = [*STORES, "publisher-0"]
@@ -13,8 +11,7 @@ def run_scenario(root):
     run_checked("export", "--config", cluster.get_config("publisher-0"), "--seed-file", root / "backup.seed")
     for name in REPLICAS:
         cluster.stop_node(name)
-        cluster.erase_data(name)
-        shutil.copy(root / "backup.seed", cluster.get_data_directory(name) / "seed")
+    cluster.declare_restore(root / "backup.seed")
     started_names = [name for name in REPLICAS if IS_CONTROL or name != "b-store-2"]
     cluster.start_nodes(started_names)
     if wait_until(lambda: all(map(cluster.is_ready, started_names)), 60):

@@ -1,9 +1,8 @@
 # seconds: 60
 """DUR2: no saved version is lost if the publisher has seen the newest version.
 
-A cold start has clocks that are an hour ahead, so its jump exceeds the numbers of the later restore, after which a record
-is confirmed. Then every store gets a backup of that jump, and the publisher keeps its disk.
-With --control the clocks are correct.
+A version is issued by clocks that are an hour ahead. An earlier backup is restored, after which a record is confirmed.
+Then every store gets a backup of that abandoned version, and the publisher keeps its disk. With --control the clocks are correct.
 """
 
 import shutil
@@ -25,31 +24,28 @@ def run_scenario(root: Path) -> str | None:
         for name in REPLICAS:
             cluster.stop_node(name)
 
-    def restore_nodes(names: list[str], backup_name: str) -> None:
-        for name in names:
-            cluster.erase_data(name)
-            shutil.copy(root / backup_name, cluster.get_data_directory(name) / "seed")
-        cluster.start_nodes(names)
-
     cluster.start_with_list(REPLICAS)
     stop_replicas("first")
     for name in REPLICAS:
         cluster.set_clock_offset(name, 0 if IS_CONTROL else 3600)
     cluster.start_nodes(REPLICAS)
     cluster.wait_until_ready(REPLICAS)
-    stop_replicas("jump")
+    stop_replicas("abandoned")
     cluster.environments.clear()
-    restore_nodes(REPLICAS, "first")
+    cluster.declare_restore(root / "first")
+    cluster.start_nodes(REPLICAS)
     cluster.wait_until_ready(REPLICAS)
     version = cluster.publish_update({"confirmed.example": "confirmed"})
     stop_replicas("unused")
 
-    restore_nodes(STORES, "jump")
-    cluster.start_node("publisher-0")
-    if not wait_until(cluster.processes["publisher-0"].poll, 15):
-        return None
-    log_message(cluster.read_log("publisher-0").splitlines()[-1])
-    return f"the intact publisher has abandoned the confirmed version {version}"
+    for name in STORES:
+        cluster.erase_data(name)
+        shutil.copy(root / "abandoned", cluster.get_data_directory(name) / "seed")
+    cluster.start_nodes(REPLICAS)
+    is_ready = wait_until(lambda: all(map(cluster.is_ready, REPLICAS)), 30)
+    log_message(f"is_ready={is_ready} exited={cluster.list_exited_nodes()}")
+    has_version = all("confirmed" in (cluster.export_details(name, version) or ()) for name in REPLICAS)
+    return None if is_ready and has_version else f"the nodes have not continued from the confirmed version {version}"
 
 
 run_test(run_scenario)

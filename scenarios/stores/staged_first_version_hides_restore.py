@@ -1,5 +1,5 @@
 # seconds: 40
-"""B1, docs/versions.md "Numbers" (bug 1085): the numbers after a restore from a backup continue above the lost ones.
+"""B1, docs/versions.md "Histories" (bug 1085): the numbers after a restore from a backup continue above the lost ones.
 
 b-store-2 crashes while it holds the staged version 1, and keeps its disk. Later every other node loses its data. Only
 the publisher gets the backup, and it starts 4 s after the stores. The agent is paused meanwhile.
@@ -66,8 +66,7 @@ def run_scenario(root: Path) -> str | None:
     for name in lost_names:
         cluster.stop_node(name)
         shutil.rmtree(cluster.get_data_directory(name), ignore_errors=True)
-    cluster.get_data_directory("publisher-0").mkdir()
-    shutil.copy(root / "backup", cluster.get_data_directory("publisher-0") / "seed")
+    cluster.declare_restore(root / "backup", ["publisher-0"])
     shutil.rmtree(cluster.directory / "filters")
     cluster.start_nodes([SURVIVOR_NAME, *(name for name in lost_names if name != "publisher-0")])
     time.sleep(4)

@@ -1,5 +1,5 @@
 # seconds: 60
-"""docs/versions.md "Numbers" (bug 1442): after a cold start, lookups wait for no queued update.
+"""docs/versions.md "Live versions" (bug 1442): after a cold start, lookups wait for no queued update.
 
 All nodes restart with intact disks, and a large update is submitted as soon as the publisher accepts it. The workers
 start 7 s after the other nodes. With --control the update is submitted once the workers are ready.

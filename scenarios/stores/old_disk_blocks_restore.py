@@ -1,11 +1,10 @@
-# expected-failure: 1600
 # variant: --publisher
 # seconds: 60
-"""OPS8, docs/operations.md "Restore": a store that returns with its earlier disk refills, and a publisher exits.
+"""OPS8, docs/operations.md "Restore": a store or publisher that returns with its earlier disk refills (bug 1600).
 
-The disk of b-store-2 is older than the backup, and a cold start lies between the two. Its host has missed
+The disk of b-store-2 is older than the backup, and an earlier restore lies between the two. Its host has missed
 `init push --seed`, and starts together with the other nodes. With --publisher it is the disk of publisher-0.
-With --control there is no cold start.
+With --control there is no earlier restore.
 """
 
 import shutil
@@ -16,8 +15,7 @@ from common import IS_CONTROL, STORES, Cluster, log_message, run_checked, run_te
 
 REPLICAS = [*STORES, "publisher-0"]
 RETURNING_NAME = "publisher-0" if "--publisher" in sys.argv else "b-store-2"
-# The restore continues without a silent store after 30 s.
-RESTORE_TIMEOUT_SECONDS = 45
+RESTORE_TIMEOUT_SECONDS = 20
 
 
 def run_scenario(root: Path) -> str | None:
@@ -32,6 +30,7 @@ def run_scenario(root: Path) -> str | None:
     if not IS_CONTROL:
         for name in REPLICAS:
             cluster.stop_node(name)
+        run_checked("cluster", "restore", "--dir", cluster.directory)
         cluster.start_nodes(REPLICAS)
     cluster.wait_until_ready()
     cluster.publish_update({"backup.example": "backup"})
@@ -39,31 +38,19 @@ def run_scenario(root: Path) -> str | None:
 
     for name in REPLICAS:
         cluster.stop_node(name)
-        cluster.erase_data(name)
-        if name != RETURNING_NAME:
-            shutil.copy(root / "backup", cluster.get_data_directory(name) / "seed")
+    cluster.declare_restore(root / "backup")
+    cluster.erase_data(RETURNING_NAME)
     shutil.copytree(root / "earlier-disk", data_directory, dirs_exist_ok=True)
     cluster.start_nodes(REPLICAS)
 
-    def supervise_nodes() -> bool:
-        """Restarts nodes like the unit, and erases a publisher that has exited for good, like the runbook."""
-        for name in REPLICAS:
-            exit_code = cluster.processes[name].poll()
-            if exit_code == 2 and name == RETURNING_NAME == "publisher-0":
-                cluster.erase_data(name)
-                cluster.start_node(name)
-            elif exit_code == 75:
-                cluster.start_node(name)
-        return all(map(cluster.is_ready, REPLICAS))
-
-    if wait_until(supervise_nodes, RESTORE_TIMEOUT_SECONDS):
+    if wait_until(lambda: all(map(cluster.is_ready, REPLICAS)), RESTORE_TIMEOUT_SECONDS):
         version = cluster.publish_update({"new.example": "new"})
         has_backup = "backup" in cluster.export_details("publisher-0", version)
         return None if has_backup else f"version {version} lacks the backup's record"
     for name in REPLICAS:
         status = cluster.get_status(name) or {}
         log_message(f"{name}: cause={status.get('cause')} version={status.get('version')}")
-    return f"after {RESTORE_TIMEOUT_SECONDS} s the restore has saved no version, and {RETURNING_NAME} still runs"
+    return f"after {RESTORE_TIMEOUT_SECONDS} s the restore has saved no version"
 
 
 run_test(run_scenario)

@@ -1,6 +1,5 @@
-# expected-failure: 1881
 # seconds: 60
-"""docs/versions.md "Numbers" (bug 1442): after a cold start, lookups wait for no queued update.
+"""docs/versions.md "Live versions" (bug 1442): after a cold start, lookups wait for no queued update.
 
 All nodes restart with intact disks. A large update and then a small one are confirmed before the workers start, so
 the stores no longer list the workers' version. With --control the small update is omitted.
