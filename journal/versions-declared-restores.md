@@ -69,6 +69,7 @@ In `tests/versions`, every restore now has a certificate, and nodes refill where
 | `prefilter_directory_shows_the_lost_numbers_*` | `prefilter_directory_with_lost_versions_stops_publication_*` |
 | `proposal_whose_number_a_jump_skips_is_removed` | Deleted: such a proposal moves with its history |
 | `old_copies_of_every_disk_reuse_no_number` | Declares its restore |
+| `six_old_disks_and_a_restored_publisher_lose_a_version_*` (simulation) | The frontends now prevent that loss: `*_refuse_until_the_restore_is_declared`. `old_disks_of_all_servers_lose_a_version_*` still shows that the checker finds one |
 | `agreement/survivor/model.rs` | `agreement/model/restores.rs` |
 | `epoch_orders_histories_that_share_their_numbers` | `format_2_replaces_a_lost_history_*` and `versions_after_an_undeclared_rollback_contradict_*` |
 | `second_first_version_of_a_generation_*` (operations) | `second_first_version_continues_above_the_lost_versions_once_*` |

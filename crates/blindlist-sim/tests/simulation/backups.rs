@@ -70,7 +70,7 @@ fn receipts_that_outlive_three_disks_complete_a_certificate_at_the_other_operato
 }
 
 /// Restores B's stores, and then A's before B has fetched the newest version again. The publisher restarts afterwards.
-fn restore_both_operators(publisher_disk: DiskFault) -> TestResult {
+fn restore_both_operators(publisher_disk: DiskFault) -> Result<Simulation, Violation> {
     let mut simulation = start_with_old_backup(3, Parameters::default())?;
     let cluster = simulation.cluster();
     let [stores, other_stores] = Operator::BOTH.map(|operator| cluster.list_nodes(operator, Role::Store));
@@ -83,16 +83,37 @@ fn restore_both_operators(publisher_disk: DiskFault) -> TestResult {
     simulation.end_fault(partition);
     simulation.run_for(BEYOND_FRESHNESS)?;
     assert_eq!(count_results(&mut simulation, 8 * SECOND)?.0, 0);
-    simulation.finish()
+    Ok(simulation)
 }
 
 #[test]
 fn six_old_disks_refuse_until_the_publisher_returns_the_newest_version() -> TestResult {
-    restore_both_operators(DiskFault::Current)
+    restore_both_operators(DiskFault::Current)?.finish()
 }
 
-/// This is the assumption of P3: no copy of the version remains.
 #[test]
-fn six_old_disks_and_a_restored_publisher_lose_a_version_and_the_checker_reports_it() {
-    assert_eq!(restore_both_operators(DiskFault::Backup).unwrap_err().promise, Promise::Durability);
+fn six_old_disks_and_a_restored_publisher_refuse_until_the_restore_is_declared() -> TestResult {
+    let mut simulation = restore_both_operators(DiskFault::Backup)?;
+    let lost_number = simulation.get_saved_version();
+    simulation.end_all_faults();
+    assert_eq!(count_results(&mut simulation, 20 * SECOND)?.0, 0);
+    let cluster = simulation.cluster();
+    for host in cluster.list_role(Role::Store) {
+        let status = cluster.get_store_status(host).unwrap();
+        let conflict_number = status.replica.history_conflict.map(|conflict| conflict.number);
+        assert_eq!((status.saved_version, conflict_number), (Some(lost_number - 1), Some(lost_number)));
+    }
+    simulation.restore_version(lost_number - 1)?;
+    simulation.finish()
+}
+
+/// This is the assumption of P3: no server has a copy of the version, or knows of it.
+#[test]
+fn old_disks_of_all_servers_lose_a_version_and_the_checker_reports_it() -> TestResult {
+    let mut simulation = restore_both_operators(DiskFault::Backup)?;
+    let hosts = [Role::Frontend, Role::Worker].map(|role| simulation.cluster().list_role(role)).concat();
+    simulation.run_with_fault(crash_hosts(&hosts, DiskFault::Backup), SECOND)?;
+    simulation.start_fault(Fault::AbandonedMirror);
+    assert_eq!(simulation.finish().unwrap_err().promise, Promise::Durability);
+    Ok(())
 }
