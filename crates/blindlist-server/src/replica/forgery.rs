@@ -102,7 +102,7 @@ impl Replica {
         let version = certified.manifest.get_unverified().compute_id();
         // A version up to the saved one enters the history only by a parent link.
         let is_known = version.number <= self.pipeline.saved
-            || self.get_staged_id() == Some(version)
+            || [self.get_staged_id(), self.scope().get_base()].contains(&Some(version))
             || self.forgery_filter.genuine_versions.contains(&version);
         Operator::BOTH.into_iter().filter(|_| !is_known).find(|&operator| {
             certified.is_forgeable_without(operator, self.trust())

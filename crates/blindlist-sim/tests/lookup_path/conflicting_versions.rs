@@ -1,5 +1,6 @@
-//! Two certified manifests with one number, which a restore of every store from a backup can cause.
+//! Two certified manifests with one number, which an undeclared rollback of every store can cause.
 
+use blindlist_client::Refusal;
 use blindlist_protocol::{Operator, Profile, Role};
 use blindlist_runtime::simulation::Crash;
 use blindlist_table::Change;
@@ -47,69 +48,83 @@ fn prefilter_of_a_conflicting_manifest_gives_no_answer_whenever_it_arrives() {
     }
 }
 
-/// Workers, frontends and the client keep running, or the workers restart with their slice files.
-#[test]
-fn service_heals_when_the_stores_return_to_an_earlier_history() {
-    for (lost_count, restored_count, restarts_workers) in [(1, 1, false), (2, 4, true), (12, 2, false), (12, 2, true)] {
-        let case =
-            format!("lost_count={lost_count} restored_count={restored_count} restarts_workers={restarts_workers}");
-        let mut cluster = Cluster::start(&create_spec(Profile::Fleet, 1000, 1, 1), 15);
-        cluster.add_clients(1);
-        // The lost versions also list hosts from 1,000 on.
-        for host in 1000..1000 + lost_count {
-            cluster.history.borrow_mut().publish(&cluster.deployment, vec![Change::Upsert(create_record(host))]);
-            cluster.world.run_for(SECOND);
-        }
-        cluster.install_snapshot(0);
-        // Workers write their slice files within a minute.
-        cluster.world.run_for(61 * SECOND);
-        assert_eq!(cluster.get_client_status(0).version, Some(1 + lost_count), "{case}");
+/// Starts a client on a history of `1 + lost_count` versions, and returns the stores to version 1 with `next_epoch`.
+fn roll_back_stores(seed: u64, lost_count: u64, next_epoch: u64) -> Cluster {
+    let mut cluster = Cluster::start(&create_spec(Profile::Fleet, 1000, 1, 1), seed);
+    cluster.add_clients(1);
+    cluster.history.borrow_mut().history_serial = Some(0);
+    cluster.history.borrow_mut().epoch = 1;
+    // The lost versions also list hosts from 1,000 on.
+    for host in 1000..1000 + lost_count {
+        cluster.history.borrow_mut().publish(&cluster.deployment, vec![Change::Upsert(create_record(host))]);
+        cluster.world.run_for(SECOND);
+    }
+    cluster.install_snapshot(0);
+    // Workers write their slice files within a minute.
+    cluster.world.run_for(61 * SECOND);
+    assert_eq!(cluster.get_client_status(0).version, Some(1 + lost_count));
+    cluster.history.borrow_mut().versions.truncate(1);
+    cluster.history.borrow_mut().epoch = next_epoch;
+    cluster
+}
 
-        cluster.history.borrow_mut().versions.truncate(1);
-        cluster.history.borrow_mut().epoch += 1;
-        (0..restored_count).for_each(|_| cluster.publish_version());
-        let worker_count = cluster.deployment.topologies[0].settings.get_worker_count();
-        for (operator, index) in
-            Operator::BOTH.into_iter().flat_map(|side| (0..worker_count).map(move |index| (side, index)))
-        {
-            if restarts_workers {
-                cluster.world.restart_host(cluster.get_host(operator, Role::Worker, index), Crash::Kill);
-            }
-        }
-        cluster.world.run_for(20 * SECOND);
-        assert!(cluster.get_client_status(0).needs_filter_file, "{case}");
-        cluster.install_snapshot(0);
-        cluster.world.run_for(2 * SECOND);
-        [25, 1000].into_iter().for_each(|host| cluster.submit_check(0, host));
-        let results = cluster.collect_results(4 * SECOND);
-        assert_eq!((results.answer_count, results.newest_version), (2, 1 + restored_count), "{case}: {results:?}");
-        assert_eq!(cluster.get_client_status(0).filter_version, Some(1 + restored_count), "{case}");
+fn restart_role(cluster: &mut Cluster, role: Role, count: usize) {
+    for (operator, index) in Operator::BOTH.into_iter().flat_map(|side| (0..count).map(move |index| (side, index))) {
+        cluster.world.restart_host(cluster.get_host(operator, role, index), Crash::Kill);
     }
 }
 
-#[test]
-fn client_follows_a_restored_history_with_a_lower_epoch_once_its_version_has_expired() {
-    (0..30).for_each(follow_history_with_lower_epoch);
+/// Declares the next version a restore, and checks that the client answers from it.
+#[track_caller]
+fn check_declared_restore(cluster: &mut Cluster, case: &str) {
+    cluster.history.borrow_mut().history_serial = Some(128);
+    cluster.publish_version();
+    cluster.world.run_for(20 * SECOND);
+    cluster.install_snapshot(0);
+    cluster.world.run_for(2 * SECOND);
+    [25, 1000].into_iter().for_each(|host| cluster.submit_check(0, host));
+    let (results, number) = (cluster.collect_results(5 * SECOND), cluster.history.borrow().versions.len() as u64);
+    assert_eq!((results.answer_count, results.newest_version), (2, number), "{case}: {results:?}");
+    assert_eq!(cluster.get_client_status(0).filter_version, Some(number), "{case}");
 }
 
-fn follow_history_with_lower_epoch(seed: u64) {
-    let mut spec = create_spec(Profile::Fleet, 1000, 1, 1);
-    spec.generation.freshness_ms = 20_000;
-    let mut cluster = Cluster::start(&spec, seed);
-    cluster.add_clients(1);
-    cluster.history.borrow_mut().epoch = 1;
-    (0..2).for_each(|_| cluster.publish_version());
-    cluster.world.run_for(5 * SECOND);
-    cluster.history.borrow_mut().versions.truncate(1);
-    cluster.history.borrow_mut().epoch = 0;
-    cluster.publish_version();
-    cluster.world.run_for(10 * SECOND);
-    assert_eq!(cluster.get_client_status(0).version, Some(3), "an operator could show an ancestor in this way");
-    cluster.world.run_for(20 * SECOND);
-    cluster.submit_check(0, 25);
-    // Two located slots take up to two ticks and the deadline.
-    let results = cluster.collect_results(5 * SECOND);
-    assert_eq!((results.answer_count, results.newest_version), (1, 2), "seed={seed}");
+/// The frontends keep running. So do the workers, or they restart with their slice files.
+#[test]
+fn frontends_refuse_an_undeclared_rollback_and_follow_a_declared_restore() {
+    for (lost_count, repeated_count, restarts_workers) in [(1, 1, false), (2, 4, true), (12, 2, false), (12, 2, true)] {
+        let case =
+            format!("lost_count={lost_count} repeated_count={repeated_count} restarts_workers={restarts_workers}");
+        let mut cluster = roll_back_stores(15, lost_count, 2);
+        (0..repeated_count).for_each(|_| cluster.publish_version());
+        if restarts_workers {
+            let worker_count = cluster.deployment.topologies[0].settings.get_worker_count();
+            restart_role(&mut cluster, Role::Worker, worker_count);
+        }
+        cluster.world.run_for(20 * SECOND);
+        (0..lost_count).for_each(|_| cluster.publish_version());
+        cluster.world.run_for(20 * SECOND);
+        assert_eq!(cluster.get_client_status(0).operator_versions, [None; 2], "{case}");
+        check_declared_restore(&mut cluster, &case);
+    }
+}
+
+/// The frontends restart, so that only the client knows the lost versions.
+#[test]
+fn client_refuses_an_undeclared_rollback_even_after_the_numbers_have_passed_its_own() {
+    for (seed, (lost_count, next_epoch)) in (0..30).zip([(1, 2), (2, 0), (6, 2)].into_iter().cycle()) {
+        let mut cluster = roll_back_stores(seed, lost_count, next_epoch);
+        cluster.publish_version();
+        restart_role(&mut cluster, Role::Frontend, 2);
+        for _ in 0..2 {
+            cluster.world.run_for(20 * SECOND);
+            [5, 25, 2000].into_iter().for_each(|host| cluster.submit_check(0, host));
+            let expected = [Refusal::LostVersion { number: 1 + lost_count }; 3];
+            assert_eq!(cluster.collect_results(5 * SECOND).refusals, expected, "seed={seed}");
+            (0..=lost_count).for_each(|_| cluster.publish_version());
+            cluster.install_snapshot(0);
+        }
+        check_declared_restore(&mut cluster, &format!("seed={seed}"));
+    }
 }
 
 #[test]

@@ -30,6 +30,8 @@ pub struct History {
     pub versions: Vec<Version>,
     /// The epoch of the next version.
     pub epoch: u64,
+    /// If set, the next version has format 2 and this serial. Its number stays consecutive.
+    pub history_serial: Option<u32>,
     /// The issue time of the next version.
     pub issue_time: u64,
     /// The hash seed of the next version.
@@ -60,7 +62,8 @@ impl History {
         }
         let manifest = Manifest {
             deployment: trust.deployment_id(),
-            extension: None,
+            extension: (self.history_serial)
+                .map(|history_serial| ManifestExtension { history_serial, ..ManifestExtension::new(table.geometry()) }),
             number: self.versions.len() as u64 + 1,
             epoch: self.epoch,
             parent: parent.map(|parent| parent.id).unwrap_or_default(),
