@@ -171,10 +171,10 @@ def check_answers(record, history, report):
         )
         for event in filter(lambda event: "version" in event, check["suspected"]):
             versions = history.list_versions(event["version"], event["time"])
-            decisions = [list(match[:2]) for version in versions for match in history.get_matches(check["url"], version)]
+            matches = [match for version in versions for match in history.get_matches(check["url"], version)]
             report.require(
                 "ANS1 an early record is in its version",
-                [event["expression"], event["threat_type"]] in decisions,
+                [event["expression"], event["threat_type"]] in [list(match[:2]) for match in matches],
                 check,
             )
         # The agent's statuses just before the check and just after its submission.
