@@ -8,6 +8,12 @@ saw a page without a threat's name for a median of 21 s, and a client without li
 A member is the prefix, two bits of threat type, and the sub-table. The sub-table stays the lowest bit, so a move is still one rank, and the candidates of a hash
 are still one range of one block. A change of type is one removal and one addition, and needs no new kind of change.
 
+| At 16M records, located (`measure_table filter`) | Format 2 | Format 1 ([earlier](prefilter-located.md)) |
+|---|---|---|
+| Snapshot without exceptions | 52,349,176 bytes | 48 MB |
+| 300 additions | 2,412 bytes | 2.3 KB |
+| 10,000 additions | 65,854 bytes | 63,350 bytes |
+
 | Option | Cost | |
 |---|---|---|
 | The type inside the member | 2 bits for each member and each addition | Chosen |
