@@ -11,7 +11,7 @@ are still one range of one block. A change of type is one removal and one additi
 | At 16M records, located (`measure_table filter`) | Format 2 | Format 1 ([earlier](prefilter-located.md)) |
 |---|---|---|
 | Snapshot without exceptions | 52,349,176 bytes | 48 MB |
-| 300 additions | 2,412 bytes | 2.3 KB |
+| 300 additions | 2,412 bytes | 2,333 bytes |
 | 10,000 additions | 65,854 bytes | 63,350 bytes |
 
 | Option | Cost | |

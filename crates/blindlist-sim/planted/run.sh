@@ -173,7 +173,7 @@ check_planted_bug exception-cancels-every-entry blindlist-url/src/coverage.rs \
     '&& covers_expression(entry, exception)' '&& !entry.is_empty()' \
     every_seed_keeps 'ExactAnswers violated'
 check_planted_bug decision-before-exceptions blindlist-client/src/queue/findings.rs \
-    'threat.expression_index < first_open_index' 'threat.expression_index != first_open_index' \
+    'open_indices.sort_unstable();' 'open_indices.clear();' \
     every_seed_keeps 'had a wrong first match'
 check_planted_bug wrong-suspected-type blindlist-table/src/prefilter/format.rs \
     'ThreatType::ALL[type_index as usize]' 'ThreatType::ALL[type_index as usize ^ 1]' \
