@@ -12,6 +12,7 @@ nothing needs it.
 
 The queue, the prefilter and the store belong to `Client`, and the links to `LinkTask`, so new links replace nothing else. The store keeps its directory name, `blindlist-generation-*`,
 and the start removes those of other deployments. Until now their prefilter made URLs suspected until the first download.
+`state_of_earlier_release_is_lost` opens the directories that the binaries of 302496a, a0def54 and 384b76a write; da2446a had none.
 
 **The agent and another deployment.** Its APIs derive their limits, subscriptions and caches from one client. Swapping that under them would bring back the second connection in another place.
 So the agent executes itself again, with the same process ID and the service manager's socket. Its connections close, as at any restart.

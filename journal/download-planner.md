@@ -45,6 +45,7 @@ about seven times in the first ten minutes, and then every ten. A client on stre
 | `retries_of_a_damaged_delta_leave_the_budget_…`, `first_failure_of_a_delta_leaves_the_budget_…`, `known_issue_867_…` | No budget | `snapshot_replaces_a_damaged_delta_of_any_size_within_ten_minutes`, `damaged_files_stay_within_their_byte_bound_and_keep_no_intact_route_out` |
 | `mirror_that_always_fails_late_costs_at_most_three_snapshots_a_day` | The bound is now absolute, and higher for its 1 MB snapshot | `…_stays_within_the_byte_bound_of_its_snapshot`; `snapshot_that_always_fails_at_its_end_costs_three_times_its_size_a_day` at 48 MB |
 | `mirror_without_ranges_cannot_use_the_budget_…`, `verified_snapshots_that_the_disk_did_not_keep_…`, `full_disk_exhausts_budget`, `small_damaged_delta_exhausts_budget` | Read `budget_exhausted` or the budget's size | The same faults; they count requests, or require protection |
+| `older_snapshot_replaces_a_…` | Recognized a snapshot by the budget | Recognize it by the daily limit |
 | `stored_directory_is_used_only_if_…`, `new_links_fall_back_to_the_directory_…`, `known_issue_905_…` | No directory is stored | `new_links_that_reach_neither_operator_use_no_directory_of_earlier_links`, `client_whose_file_lists_no_running_frontend_takes_only_…`; the seeded comparison now includes two silent operators |
 | `old_client_file_refuses_checks_at_start`, `retired_frontend_holds_new_links`, `offered_endpoint_outlasts_links` | Looked for stored directories | The same without that precondition |
 | `damaged_snapshot_hides_newer_one`, `offered_directory_lacks_endpoints`, `lost_udp_after_move_lacks_endpoints` | Fixed | No longer expected to fail |

@@ -14,8 +14,8 @@ use blindlist_protocol::messages::keys::KeyAnnouncement;
 use blindlist_protocol::messages::replication::{CreationAges, HistoryObject, Rejection, ReplicaReport};
 use blindlist_protocol::messages::{Message, ObjectName};
 use blindlist_protocol::{
-    CertifiedManifest, Delegated, FilterFile, FilterPointer, KeyStatement, Operator, Party, Signed, TrustAnchors,
-    VersionId, decode, encode,
+    CertifiedManifest, Delegated, FilterFile, FilterPointer, KeyStatement, NodeId, Operator, Party,
+    PublishedDirectories, Signed, TrustAnchors, VersionId, decode, encode,
 };
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -23,6 +23,7 @@ use serde::de::DeserializeOwned;
 use crate::harness::{DEPLOYMENT, RECORDING, Step, TRUST, iter_steps};
 
 // Selectors of the values that are not frames. They follow the frame kinds.
+const DIRECTORIES_FILE: u8 = 240;
 const KEY_STATEMENT: u8 = 248;
 const POINTER_FILE: u8 = 249;
 const OBJECT_NAME: u8 = 250;
@@ -46,6 +47,7 @@ pub fn create_message_seeds() -> Vec<Vec<u8>> {
         (OBJECT_NAME, encode(&ObjectName::SlicePatches { base: version, target: version })),
         (KeyAnnouncement::KIND, encode(&KeyAnnouncement { serials: [1001, 0, 2000], peer_tag: [1; 6] })),
         (KEY_STATEMENT, encode(&DEPLOYMENT.key_statements[&Party::B])),
+        (DIRECTORIES_FILE, encode(&create_directories_file())),
         (POINTER_FILE, RECORDING.filter_files[FilterPointer::NAME].to_vec()),
         (HISTORY_OBJECT, encode(&HistoryObject::Deltas { first: 1, last: version })),
         (ANCHORS, encode(&DEPLOYMENT.trust)),
@@ -86,6 +88,9 @@ pub fn run_message(input: &[u8]) -> bool {
             assert_eq!((&decoded.0, decoded.1), (&pointer, statement));
             pointer.verify_pointer(&TRUST, 0).is_ok()
         }),
+        DIRECTORIES_FILE => check_round_trip::<Delegated<PublishedDirectories>>(bytes).is_some_and(|signed| {
+            check_verdict(signed.verify_directories(&TRUST, 0).is_ok(), signed == create_directories_file())
+        }),
         OBJECT_NAME => check_round_trip::<ObjectName>(bytes).is_some(),
         HISTORY_OBJECT => check_round_trip::<HistoryObject>(bytes).is_some(),
         // The values are checked without the signature, which a mutation would break.
@@ -104,6 +109,11 @@ pub fn run_message(input: &[u8]) -> bool {
             .is_some_and(|saved| check_verdict(true, RECORDING.versions.contains(&saved))),
         _ => false,
     }
+}
+
+fn create_directories_file() -> Delegated<PublishedDirectories> {
+    let secret = &DEPLOYMENT.secrets[&NodeId::new_publisher(0)];
+    Delegated::sign(PublishedDirectories::new(&DEPLOYMENT.directories, &TRUST), secret)
 }
 
 fn check_verdict(is_accepted: bool, is_genuine: bool) -> bool {

@@ -169,9 +169,10 @@ impl Download<'_> {
             self.partials.insert(entry.file, partial);
             return Err(error);
         }
-        // If the client needs this file again, as on a disk that damages it, this download was in vain too.
+        // If the client needs this file again, as on a disk that damages it, this download was in vain too. The chunk
+        // list stands for the whole snapshot, so that earlier interruptions do not count.
         let error = DownloadError::new(DownloadFault::BudgetExhausted, "the snapshot has been downloaded repeatedly");
-        self.record_failure(entry.file, &error, received_bytes);
+        self.record_failure(entry.chunks, &error, entry.file.size);
         let snapshot = partial.output.finish_snapshot(entry.file.size);
         self.partials.clear();
         self.shared.store.remove_partial_snapshots();

@@ -8,7 +8,7 @@ use blindlist_runtime::{FileDisk, InlineExecutor, Now, SeededRandom, Time, lock}
 use blindlist_server::FilterWriter;
 use blindlist_table::{PopularSites, PrefilterState, Table};
 
-use crate::{Checker, ClientNode, ClientOptions, FilterLoader, SystemFetcher};
+use crate::{Checker, ClientNode, ClientOptions, DownloadFault, FilterLoader, SystemFetcher};
 
 /// Writes an empty list as the versions 1 and `number`.
 fn write_mirror(deployment: &Deployment, directory: &Path, (number, epoch, issue_time): (u64, u64, u64)) {
@@ -140,6 +140,21 @@ fn update_at_damaged_mirror(minute_count: u64) -> Option<u64> {
 #[test]
 fn frequent_updates_do_not_postpone_the_snapshot_that_replaces_a_damaged_delta() {
     assert_eq!([9, 13].map(update_at_damaged_mirror), [Some(1), Some(256)]);
+}
+
+#[test]
+fn snapshot_that_the_client_keeps_losing_is_downloaded_twice_and_then_waits() {
+    let root = tempfile::tempdir().unwrap();
+    let (_node, checker, _) = start_at_damaged_mirror(root.path(), 0);
+    let (sources, fetcher) = (vec![root.path().join("1").display().to_string()], Arc::new(SystemFetcher::default()));
+    let mut loader = FilterLoader::new(sources, fetcher, Box::new(SeededRandom::new(0)));
+    let faults = [0, 0, 0, 1].map(|second| {
+        lock(&checker.get_shared().view).replace_filter(None, false);
+        loader.catch_up = Default::default();
+        let now = Now { time: Time(second * 1_000_000_000), unix_seconds: second };
+        loader.fetch_filter(&checker, now).err().map(|error| error.fault)
+    });
+    assert_eq!(faults, [None, None, Some(DownloadFault::BudgetExhausted), None]);
 }
 
 #[test]
