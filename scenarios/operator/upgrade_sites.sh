@@ -97,8 +97,8 @@ is_first_release || expect_status listed-8.example not_listed
 
 if $has_key_statements; then
     directory_serial=$(get_node_report a-frontend-0 | jq .details.directory.serial)
-    # The offline machine's ledger must make up for a site that comes from a backup.
-    rm {a,a/medium}/"$site"/public/a-directory.toml
+    # The ledger that 384b76a keeps beside the root key must make up for a site that comes from a backup.
+    [[ $commit != 384b76a ]] || rm {a,a/medium}/"$site"/public/a-directory.toml
     run_or_report Renew "Rotate online keys" "Retire the previous root"
     grep -qx "serial = $((directory_serial + 1))" "a/$site/public/a-directory.toml" || report_failure "a directory serial is used again"
     copy_site "a/$site" "stolen/$site" && cp -p stolen-secret.toml "stolen/$site/nodes/a-store-1/secret.toml"
@@ -113,7 +113,7 @@ else
 fi
 
 cp old-backup.seed "publisher/$site/public/backup.seed"
-run_or_report Restore
+restore_options=--discard-later-versions run_or_report Restore
 expect_status fourth.example not_listed
 expect_status third.example/x listed
 report_pass "the deployment of $commit serves, and its backup restores"
