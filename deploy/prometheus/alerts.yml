@@ -235,6 +235,11 @@ groups:
         labels: {severity: warning, kind: cause}
         annotations:
           summary: The feed {{ $labels.feed }} differs from its file. Run `blindlist feeds status`.
+      - alert: BlindlistFeedStale
+        expr: blindlist_feed_age_seconds > 7 * 86400
+        labels: {severity: warning, kind: cause}
+        annotations:
+          summary: The feed {{ $labels.feed }} has had no new file for a week. Check its download and its source.
       - alert: BlindlistEntriesHeld
         expr: blindlist_held_entries > 0
         labels: {severity: warning, kind: cause}

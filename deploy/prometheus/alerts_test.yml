@@ -212,6 +212,17 @@ tests:
               summary: The feed failing.txt differs from its file. Run `blindlist feeds status`.
   - interval: 1m
     input_series:
+      - {series: 'blindlist_feed_age_seconds{feed="daily.txt"}', values: 86400+60x30}
+      - {series: 'blindlist_feed_age_seconds{feed="dead.txt"}', values: 604000+60x30}
+    alert_rule_test:
+      - alertname: BlindlistFeedStale
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: {feed: dead.txt, severity: warning, kind: cause}
+            exp_annotations:
+              summary: The feed dead.txt has had no new file for a week. Check its download and its source.
+  - interval: 1m
+    input_series:
       - {series: 'blindlist_held_entries{instance="healthy"}', values: 0x30}
       - {series: 'blindlist_held_entries{instance="failing"}', values: 1x30}
     promql_expr_test:

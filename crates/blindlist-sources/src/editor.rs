@@ -157,6 +157,10 @@ impl ListEditor {
         *lock(&self.popular_hosts) = Arc::new(popular_hosts);
     }
 
+    pub(crate) fn read_unix_seconds(&self) -> u64 {
+        self.writer.read_unix_seconds()
+    }
+
     /// Saves the update that `operation` returns, and passes its other result on.
     pub fn edit_list<T: Send + 'static>(
         &self,

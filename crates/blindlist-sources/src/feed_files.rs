@@ -10,7 +10,8 @@ use std::{fs, io};
 use blindlist_feed::{ImportOptions, RefusalReason, import_files};
 
 use crate::catalog::{FileTime, ImportStamp};
-use crate::feed_settings::{SETTINGS_FILE_NAME, WatchedSettings, create_settings_error};
+use crate::download::{Downloader, compute_url_digest};
+use crate::feed_settings::{SETTINGS_FILE_NAME, WatchedSettings, create_settings_error, parse_settings};
 use crate::file_access::FileAccess;
 use crate::{Contents, ParsedFile};
 
@@ -23,6 +24,8 @@ const METADATA_TIMEOUT: Duration = Duration::from_secs(10);
 const READ_TIMEOUT: Duration = Duration::from_secs(120);
 /// Raising it makes publishers parse every file again, after a change to what an import yields.
 const IMPORT_REVISION: u32 = 5;
+/// In the publisher's data directory.
+const DOWNLOAD_DIRECTORY_NAME: &str = "downloads";
 const MAX_LOGGED_ENTRIES: usize = 20;
 /// The file in which release 0.1.0 names the feed files that it published last.
 const FORMAT_1_STATE_FILE_NAME: &str = "published-feeds";
@@ -93,6 +96,7 @@ pub struct FeedDirectory {
     format_1_state: String,
     debounce_interval: Duration,
     access: FileAccess,
+    downloader: Downloader,
 }
 
 impl FeedDirectory {
@@ -106,7 +110,16 @@ impl FeedDirectory {
         debounce_interval: Duration,
     ) -> Self {
         let format_1_state = fs::read_to_string(data_directory.join(FORMAT_1_STATE_FILE_NAME)).unwrap_or_default();
-        Self { path, options, publisher_id, format_1_state, debounce_interval, access: FileAccess::default() }
+        let downloader = Downloader::new(data_directory.join(DOWNLOAD_DIRECTORY_NAME));
+        Self {
+            path,
+            options,
+            publisher_id,
+            format_1_state,
+            debounce_interval,
+            access: FileAccess::default(),
+            downloader,
+        }
     }
 
     pub(crate) fn has_path(&self) -> bool {
@@ -152,6 +165,45 @@ impl FeedDirectory {
         Ok(DirectoryListing { files, settings })
     }
 
+    /// Downloads the feeds that are due, and returns whether there was one.
+    pub(crate) fn download_feeds(&self, unix_seconds: u64) -> io::Result<bool> {
+        let Some((_, text)) = self.list_files()?.settings else { return Ok(false) };
+        let get_download = |(name, settings): (String, io::Result<WatchedSettings>)| {
+            settings.ok()?.download.map(|download| (compute_url_digest(&name, &download.url), download))
+        };
+        Ok(self
+            .downloader
+            .run_downloads(&parse_settings(&text)?.into_iter().filter_map(get_download).collect(), unix_seconds))
+    }
+
+    /// Adds the file of each of `feeds` that has a URL to `listing`, and declares the whole ones complete. Returns the
+    /// faults of the failed downloads.
+    pub(crate) fn add_downloads(
+        &self,
+        listing: &mut DirectoryListing,
+        feeds: &mut BTreeMap<String, io::Result<WatchedSettings>>,
+    ) -> BTreeMap<String, String> {
+        let mut faults = BTreeMap::new();
+        for (name, settings) in feeds.iter_mut().filter_map(|(name, settings)| Some((name, settings.as_mut().ok()?))) {
+            let Some(download) = &settings.download else { continue };
+            let (path, state) = self.downloader.find_download(&download.url);
+            settings.rules.is_complete |= state.is_whole;
+            faults.extend(
+                state.error.map(|error| (name.clone(), format!("unreachable: its download has failed: {error}"))),
+            );
+            let file = if listing.files.contains_key(name) {
+                Err(io::Error::other("it has both a `url` and a file in feed_directory; remove one"))
+            } else {
+                FeedFile::inspect(&path)
+                    .ok()
+                    .flatten()
+                    .ok_or(io::Error::other("this publisher has not downloaded it yet"))
+            };
+            listing.files.insert(name.clone(), file);
+        }
+        faults
+    }
+
     /// Returns text that changes whenever an import of `file` may give another result.
     pub(crate) fn compute_fingerprint(&self, file: &FeedFile, settings: &WatchedSettings) -> String {
         let inputs =
@@ -178,7 +230,7 @@ impl FeedDirectory {
     /// Parses `file` at the time `unix_seconds` for a list with `max_records`, unless it has changed since it was listed.
     pub(crate) fn import_file(
         &self,
-        file: &FeedFile,
+        (name, file): (&str, &FeedFile),
         settings: &WatchedSettings,
         allow_empty: bool,
         (max_records, unix_seconds): (u64, u64),
@@ -199,7 +251,7 @@ impl FeedDirectory {
                     "{reason}; only if the feed is really empty, run `feeds accept` to remove all of its entries"
                 ),
                 reason if reason.get_hint().is_some() => {
-                    format!("{reason} under [{:?}] in {SETTINGS_FILE_NAME}", file.path.file_name().unwrap_or_default())
+                    format!("{reason} under [{name:?}] in {SETTINGS_FILE_NAME}")
                 }
                 reason => reason.to_string(),
             },
@@ -208,7 +260,7 @@ impl FeedDirectory {
         for entry in import.skipped.iter().take(MAX_LOGGED_ENTRIES) {
             tracing::warn!("skipped {}", entry.to_string().escape_debug());
         }
-        tracing::info!("parsed {:?}: {} entries, {} skipped", file.path, import.changes.len(), import.skipped_count);
+        tracing::info!("parsed {name:?}: {} entries, {} skipped", import.changes.len(), import.skipped_count);
         let summary = &import.files[0];
         let next_change_time = import.next_change_time.and_then(|time| time.duration_since(UNIX_EPOCH).ok());
         let parsed = ParsedFile {

@@ -6,22 +6,29 @@ use std::time::Duration;
 
 use blindlist_feed::FeedSettings;
 use serde::Deserialize;
+use serde::de::DeserializeOwned;
 
+use crate::download::{DownloadSettings, compute_url_digest};
 use crate::feed_guard::FileRules;
 
 /// The file of the directory that has the settings of each feed.
 pub(crate) const SETTINGS_FILE_NAME: &str = "feeds.toml";
+
+const DEFAULT_DOWNLOAD_INTERVAL: Duration = Duration::from_hours(1);
+const DEFAULT_DOWNLOAD_TIMEOUT: Duration = Duration::from_mins(2);
+const DEFAULT_MAX_DOWNLOAD_BYTES: u64 = 1 << 30;
 
 /// The settings of one watched feed.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub(crate) struct WatchedSettings {
     pub import: FeedSettings,
     pub rules: FileRules,
+    pub download: Option<DownloadSettings>,
 }
 
 #[derive(Deserialize)]
-#[serde(untagged, expecting = "expected `removal_delay` in seconds, or as text such as \"10m\"")]
-enum Delay {
+#[serde(untagged, expecting = "expected seconds, or text such as \"10m\"")]
+enum DurationValue {
     Seconds(u64),
     Text(String),
 }
@@ -37,22 +44,38 @@ fn create_syntax_error(cause: impl std::fmt::Display) -> io::Error {
     create_settings_error(format!("each feed needs a table with its quoted file name, such as [\"a.csv\"]: {cause}"))
 }
 
+fn take_value<T: DeserializeOwned>(table: &mut toml::Table, key: &str) -> Result<Option<T>, String> {
+    table.remove(key).map(toml::Value::try_into).transpose().map_err(|error| format!("{key}: {error}"))
+}
+
+fn take_duration(table: &mut toml::Table, key: &str, default: Duration) -> Result<Duration, String> {
+    match take_value(table, key)? {
+        None => Ok(default),
+        Some(DurationValue::Seconds(seconds)) => Ok(Duration::from_secs(seconds)),
+        Some(DurationValue::Text(text)) => humantime::parse_duration(&text).map_err(|error| format!("{key}: {error}")),
+    }
+}
+
 impl WatchedSettings {
     fn parse(value: toml::Value) -> Result<Self, Box<dyn std::error::Error>> {
-        let (mut table, mut rules): (toml::Table, _) = (value.try_into()?, FileRules::default());
-        if let Some(value) = table.remove("is_complete") {
-            rules.is_complete = value.as_bool().ok_or("expected `is_complete = true` or `false`")?;
-        }
-        if let Some(value) = table.remove("removal_delay") {
-            rules.removal_delay = match value.try_into()? {
-                Delay::Seconds(seconds) => Duration::from_secs(seconds),
-                Delay::Text(text) => {
-                    humantime::parse_duration(&text).map_err(|error| format!("removal_delay: {error}"))?
-                }
-            };
-        }
+        let mut table: toml::Table = value.try_into()?;
+        let is_complete = take_value(&mut table, "is_complete")?.unwrap_or(false);
+        let removal_delay = take_duration(&mut table, "removal_delay", FileRules::default().removal_delay)?;
+        let download = match take_value(&mut table, "url")? {
+            None => None,
+            Some(url) => Some(DownloadSettings {
+                url,
+                interval: take_duration(&mut table, "interval", DEFAULT_DOWNLOAD_INTERVAL)?,
+                timeout: take_duration(&mut table, "timeout", DEFAULT_DOWNLOAD_TIMEOUT)?,
+                max_bytes: take_value(&mut table, "max_download_bytes")?.unwrap_or(DEFAULT_MAX_DOWNLOAD_BYTES),
+            }),
+        };
         let import: FeedSettings = table.try_into()?;
-        Ok(Self { rules: FileRules { is_rolling_window: import.rolling_window, ..rules }, import })
+        Ok(Self {
+            rules: FileRules { is_complete, is_rolling_window: import.rolling_window, removal_delay },
+            import,
+            download,
+        })
     }
 }
 
@@ -65,12 +88,16 @@ pub(crate) fn parse_settings(text: &str) -> io::Result<BTreeMap<String, io::Resu
         .collect())
 }
 
-/// Returns `text` without its comments and formatting, as it is replicated. Fails if the table of a name for which
-/// `has_file` is false is invalid: an unquoted `[a.csv]` may be meant for any feed.
+/// Returns `text` without its comments, formatting and URLs, as it is replicated. Fails if the table of a name with
+/// neither a URL nor a file is invalid: an unquoted `[a.csv]` may be meant for any feed.
 pub(crate) fn normalize_settings(text: &str, has_file: impl Fn(&str) -> bool) -> io::Result<String> {
-    let tables: toml::Table = toml::from_str(text).map_err(create_syntax_error)?;
-    for (_, table) in tables.iter().filter(|(name, _)| !has_file(name)) {
-        WatchedSettings::parse(table.clone()).map_err(create_syntax_error)?;
+    let mut tables: toml::Table = toml::from_str(text).map_err(create_syntax_error)?;
+    for (name, table) in &mut tables {
+        if let Some(toml::Value::String(url)) = table.get_mut("url") {
+            *url = compute_url_digest(name, url);
+        } else if !has_file(name) {
+            WatchedSettings::parse(table.clone()).map_err(create_syntax_error)?;
+        }
     }
     Ok(tables.to_string())
 }

@@ -39,9 +39,9 @@ pub struct FeedReport {
     /// The columns that the last import has used and ignored.
     #[serde(default)]
     pub columns: Option<String>,
-    /// When the entries of its file last changed, in Unix seconds.
+    /// The modification time of its newest imported file, in Unix seconds.
     #[serde(default)]
-    pub change_time: Option<u64>,
+    pub modification_time: Option<u64>,
 }
 
 /// The part of a publisher's status that concerns its feeds.
@@ -51,6 +51,13 @@ pub struct FeedsReport {
     pub feeds: BTreeMap<String, FeedReport>,
     /// The entries that wait for a person.
     pub held_entries: Vec<HeldEntry>,
+}
+
+impl FeedReport {
+    /// Returns the age of its newest imported file at `unix_seconds`.
+    pub fn get_age(&self, unix_seconds: u64) -> Option<Duration> {
+        self.modification_time.map(|time| Duration::from_secs(unix_seconds.saturating_sub(time)))
+    }
 }
 
 impl FeedsReport {
@@ -126,7 +133,9 @@ impl FeedWatcher {
     pub fn watch_directory(&self, interval: Duration) {
         loop {
             let start = Instant::now();
+            // A slow server delays no file of the directory.
             self.poll_directory();
+            self.download_feeds();
             std::thread::sleep(interval.saturating_sub(start.elapsed()));
         }
     }
@@ -141,6 +150,14 @@ impl FeedWatcher {
         }
         if let Err(failure) = self.refresh_report() {
             tracing::warn!("cannot read the state of the feeds: {failure}");
+        }
+    }
+
+    /// Downloads the feeds that are due, and then polls.
+    pub fn download_feeds(&self) {
+        // The poll reports invalid settings.
+        if self.directory.download_feeds(self.editor.read_unix_seconds()).unwrap_or(false) {
+            self.poll_directory();
         }
     }
 
@@ -213,21 +230,28 @@ impl FeedWatcher {
 
     fn publish_changed_files(&self) -> Result<(), Failure> {
         let mut local = lock(&self.local_state);
-        let snapshot = self.take_snapshot(&mut local)?;
-        let (files, feeds) = (&snapshot.listing.files, &snapshot.catalog.feeds);
+        let mut snapshot = self.take_snapshot(&mut local)?;
         let mut settings = self.choose_settings(&local, &snapshot, false).map_err(create_directory_failure)?;
+        let download_faults = self.directory.add_downloads(&mut snapshot.listing, &mut settings.feeds);
+        let (files, feeds) = (&snapshot.listing.files, &snapshot.catalog.feeds);
         // A misspelled name would otherwise leave a feed without its settings, unnoticed.
         let unknown_fault = format!("refused: {SETTINGS_FILE_NAME} names it, but it has no file");
         let mut faults: Faults = settings.feeds.keys().map(|name| (name.clone(), unknown_fault.clone())).collect();
         faults.extend(feeds.keys().map(|name| (name.clone(), MISSING_FAULT.to_owned())));
         faults.retain(|name, _| !files.contains_key(name));
+        for (name, error) in settings.feeds.iter().filter_map(|(name, settings)| Some((name, settings.as_ref().err()?)))
+        {
+            faults.insert(name.clone(), format!("refused: {error}"));
+        }
         faults.extend(settings.fault.map(|fault| (SETTINGS_FILE_NAME.to_owned(), fault)));
         local.rejections.retain(|name, _| files.contains_key(name));
         let (mut batch, mut fingerprints) = (FeedBatch::default(), BTreeMap::new());
         batch.settings = settings.update;
         for (name, file) in files {
             let result = match (file, &settings.feeds.remove(name).unwrap_or_else(|| Ok(WatchedSettings::default()))) {
-                (Ok(_), _) if !feeds.contains_key(name) && may_be_temporary(name, files.keys().chain(feeds.keys())) => {
+                (Ok(_), Ok(WatchedSettings { download: None, .. }))
+                    if !feeds.contains_key(name) && may_be_temporary(name, files.keys().chain(feeds.keys())) =>
+                {
                     Err(TEMPORARY_FAULT.into())
                 }
                 (Ok(file), Ok(settings)) => {
@@ -249,6 +273,7 @@ impl FeedWatcher {
                 faults.insert(name, refusal.to_string());
             }
         }
+        faults.extend(download_faults);
         *lock(&self.file_faults) = faults;
         self.has_polled.store(true, Ordering::Release);
         Ok(())
@@ -283,8 +308,12 @@ impl FeedWatcher {
         }
         self.directory.debounce_file(file, snapshot.listing_time);
         let allow_empty = feed.is_some_and(|feed| feed.applied.entry_count == 0);
-        let result =
-            self.directory.import_file(file, settings, allow_empty, (snapshot.max_records, snapshot.unix_seconds));
+        let result = self.directory.import_file(
+            (name, file),
+            settings,
+            allow_empty,
+            (snapshot.max_records, snapshot.unix_seconds),
+        );
         let (mut parsed, contents) = result.map_err(|refusal| {
             let fault = format!("refused: {}", refusal.cause);
             local.rejections.extend(refusal.is_permanent.then(|| (name.to_owned(), (key, fault.clone()))));
@@ -325,6 +354,10 @@ impl FeedWatcher {
         let mut snapshot = self.take_snapshot(&mut local)?;
         let settings = self.choose_settings(&local, &snapshot, name == SETTINGS_FILE_NAME);
         let mut settings = settings.map_err(|error| refuse(error.to_string()))?;
+        if let Some(Err(error)) = settings.feeds.get(name) {
+            return Err(refuse(error.to_string()));
+        }
+        self.directory.add_downloads(&mut snapshot.listing, &mut settings.feeds);
         let file = snapshot.listing.files.remove(name);
         let file =
             file.filter(|file| !file.as_ref().is_err_and(|error| error.kind() == ErrorKind::NotFound)).transpose();
@@ -332,12 +365,12 @@ impl FeedWatcher {
         batch.settings = settings.update;
         match file.map_err(|error| refuse(error.to_string()))? {
             Some(file) => {
-                let settings = settings.feeds.remove(name).transpose().map_err(|error| refuse(error.to_string()))?;
+                let settings = settings.feeds.remove(name).and_then(Result::ok);
                 self.directory.debounce_file(&file, snapshot.listing_time);
                 let (parsed, contents) = self
                     .directory
                     .import_file(
-                        &file,
+                        (name, &file),
                         &settings.unwrap_or_default(),
                         true,
                         (snapshot.max_records, snapshot.unix_seconds),
@@ -415,10 +448,11 @@ impl FeedWatcher {
             Ok((sources.catalog.feeds.clone(), sources.list_held_entries(), sources.count_overrides()?))
         })?;
         let mut report = FeedsReport { held_entries, ..FeedsReport::default() };
-        for (name, FeedState { entry_count, hold, columns, change_time, .. }) in feeds {
+        for (name, FeedState { entry_count, hold, columns, stamp, .. }) in feeds {
+            let modification_time = u64::try_from(stamp.modification_time.0).ok().filter(|time| *time > 0);
             report
                 .feeds
-                .insert(name, FeedReport { entry_count, fault: hold, overridden_count: 0, columns, change_time });
+                .insert(name, FeedReport { entry_count, fault: hold, overridden_count: 0, columns, modification_time });
         }
         report.feeds.entry(FEED_DIRECTORY_NAME.into()).or_default();
         for (name, fault) in lock(&self.file_faults).iter() {

@@ -10,6 +10,7 @@ mod allowlist;
 mod audit;
 mod catalog;
 mod contents;
+mod download;
 mod editor;
 mod entry;
 mod exceptions;

@@ -1,6 +1,7 @@
 //! Operations on a list and its metadata, without a cluster.
 
 mod decisions;
+mod downloads;
 mod editor;
 mod entry_model;
 mod exceptions;

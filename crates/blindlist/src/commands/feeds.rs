@@ -4,6 +4,7 @@ use std::process::ExitCode;
 
 use anyhow::Result;
 use blindlist_api::publisher_api::{self, SourcesStatus};
+use blindlist_runtime::read_clock;
 use blindlist_sources::{AuditEvent, EntryCounts, EntrySources, FEED_DIRECTORY_NAME, HeldEntry, Override, UrlSources};
 
 use super::publish::SizeArguments;
@@ -98,14 +99,21 @@ pub fn run(command: Command) -> Result<ExitCode> {
 }
 
 fn print_status(status: &SourcesStatus) -> Result<()> {
-    let print_row =
-        |name: &str, count: &str, state: &str| print_line(escape_text(&format!("{name:<30} {count:>10}  {state}")));
-    print_row("FEED", "ENTRIES", "STATE")?;
+    let print_row = |name: &str, count: &str, age: &str, state: &str| {
+        print_line(escape_text(&format!("{name:<30} {count:>10} {age:>9}  {state}")))
+    };
+    print_row("FEED", "ENTRIES", "AGE", "STATE")?;
     for (name, feed) in
         status.report.feeds.iter().filter(|(name, feed)| *name != FEED_DIRECTORY_NAME || feed.fault.is_some())
     {
-        print_row(name, &feed.entry_count.to_string(), feed.fault.as_deref().unwrap_or("ok"))?;
-        feed.columns.iter().try_for_each(|columns| print_row("", "", columns))?;
+        let age = feed.get_age(read_clock().unix_seconds).map(|age| format!("{:.1} h", age.as_secs_f64() / 3600.0));
+        print_row(
+            name,
+            &feed.entry_count.to_string(),
+            &age.unwrap_or_default(),
+            feed.fault.as_deref().unwrap_or("ok"),
+        )?;
+        feed.columns.iter().try_for_each(|columns| print_row("", "", "", columns))?;
     }
     status.report.held_entries.iter().try_for_each(|held| print_line(format_args!("held: {held}")))?;
     let EntryCounts { manual, deleted, temporary, unattributed, allowlisted, exceptions } = status.entry_counts;

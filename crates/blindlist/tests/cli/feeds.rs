@@ -111,6 +111,7 @@ fn faulty_feeds_keep_their_entries_and_are_named_while_the_others_continue() {
         assert!(fixture.run("status").stdout.contains(&format!("feed {feed} is {fault}")));
     }
     let metrics = fixture.fetch_publisher_metrics();
+    assert_eq!(metrics.lines().filter(|line| line.starts_with("blindlist_feed_age_seconds")).count(), 5);
     let faulty: Vec<_> =
         metrics.lines().filter(|line| line.starts_with("blindlist_feed_fault") && line.ends_with(" 1")).collect();
     assert!(faulty.len() == 5 && faulty.concat().contains(r#"feed="new \"page\".txt""#), "{faulty:?}");

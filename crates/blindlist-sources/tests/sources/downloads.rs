@@ -1,0 +1,95 @@
+//! Feeds with a `url`, from a server on loopback.
+
+use std::io::{BufRead, BufReader, Write};
+use std::net::TcpListener;
+use std::thread;
+use std::time::Duration;
+
+use crate::harness::{Publisher, format_hosts};
+
+struct Fixture {
+    publisher: Publisher,
+    listener: TcpListener,
+}
+
+fn format_response(headers: &str, body: &str) -> String {
+    format!("HTTP/1.1 200 OK\r\n{headers}Content-Length: {}\r\n\r\n{body}", body.len())
+}
+
+impl Fixture {
+    fn new(settings: &str) -> Self {
+        let (publisher, listener) = (Publisher::new(), TcpListener::bind("127.0.0.1:0").unwrap());
+        let address = listener.local_addr().unwrap();
+        publisher.write_file("feeds.toml", format!("[feed]\nurl = \"http://{address}/?token=secret\"\n{settings}\n"));
+        Self { publisher, listener }
+    }
+
+    /// Answers the download that is due after an hour with `response`, and returns the request and the feed's fault.
+    fn serve_response(&self, response: &str) -> (String, String) {
+        self.publisher.advance_clock(Duration::from_hours(1));
+        thread::scope(|scope| {
+            let download = scope.spawn(|| self.publisher.watcher.download_feeds());
+            let (mut stream, _) = self.listener.accept().unwrap();
+            let request = BufReader::new(&stream)
+                .lines()
+                .map(Result::unwrap)
+                .take_while(|line| !line.is_empty())
+                .collect::<String>();
+            stream.write_all(response.as_bytes()).unwrap();
+            drop(stream);
+            download.join().unwrap();
+            (request.to_lowercase(), self.publisher.get_fault("feed"))
+        })
+    }
+}
+
+#[test]
+fn whole_download_applies_at_once_and_the_next_request_is_conditional_and_waits_for_the_interval() {
+    let fixture = Fixture::new("");
+    let headers = "ETag: \"1\"\r\nLast-Modified: Tue, 14 Nov 2023 22:13:20 GMT\r\n";
+    assert_eq!(fixture.serve_response(&format_response(headers, &format_hosts("a", 0..50))).1, "ok");
+    assert_eq!(fixture.publisher.watcher.get_report().feeds["feed"].modification_time, Some(1_700_000_000));
+    let (request, fault) = fixture.serve_response("HTTP/1.1 304 Not Modified\r\n\r\n");
+    assert!(request.contains("if-none-match: \"1\"") && request.contains("if-modified-since: tue, 14"), "{request}");
+    assert_eq!(fault, "ok");
+    fixture.publisher.expect_list(format_hosts("a", 0..50));
+
+    let body = format_hosts("b", 0..50) + "last.example";
+    let chunked =
+        format!("HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n{:x}\r\n{body}\r\n0\r\n\r\n", body.len());
+    assert_eq!(fixture.serve_response(&chunked).1, "ok");
+    fixture.publisher.expect_list(body);
+    assert!(!fixture.publisher.get_version().metadata.encode().windows(6).any(|window| window == b"secret"));
+    fixture.publisher.watcher.download_feeds();
+    fixture.listener.set_nonblocking(true).unwrap();
+    assert!(fixture.listener.accept().is_err());
+}
+
+#[test]
+fn failed_partial_or_old_download_changes_nothing() {
+    let fixture = Fixture::new("max_download_bytes = 2000");
+    let (first, next) = (format_hosts("a", 0..50), format_hosts("b", 0..50));
+    fixture.serve_response(&format_response("", &first));
+    for (response, expected) in [
+        (format_response("", &next).replace("b-49.example\n", ""), "unreachable"),
+        (format!("HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n{:x}\r\n{next}\r\n", next.len()), "unreachable"),
+        (format_response("", &next).replace("200 OK", "503 Busy"), "unreachable"),
+        (format_response("", &next).replace("200 OK", "206 Partial"), "unreachable"),
+        (format_response("", &format_hosts("b", 0..200)), "exceeds max_download_bytes"),
+        (String::new(), "unreachable"),
+        (format_response("", "<html></html>"), "refused"),
+        (format_response("Last-Modified: Tue, 14 Nov 2023 22:13:20 GMT\r\n", &next), "outdated"),
+        (format!("HTTP/1.0 200 OK\r\n\r\n{}", format_hosts("a", 0..42)), "incomplete"),
+    ] {
+        let (_, fault) = fixture.serve_response(&response);
+        assert!(fault.contains(expected), "{response:.60}: {fault}");
+        fixture.publisher.expect_list(&first);
+    }
+}
+
+#[test]
+fn silent_server_is_a_fault_after_the_timeout() {
+    let fixture = Fixture::new("timeout = \"100ms\"");
+    fixture.publisher.watcher.download_feeds();
+    assert!(fixture.publisher.get_fault("feed").contains("timeout"), "{}", fixture.publisher.get_fault("feed"));
+}
