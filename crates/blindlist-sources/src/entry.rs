@@ -170,14 +170,21 @@ impl<'a> Header<'a> {
 
     /// Returns the header of the metadata `value` of an entry, and its other parts.
     pub fn split_value(value: &'a [u8]) -> Result<(Self, &'a [u8]), SourceError> {
+        let (header, expression, other_parts) = Self::split_bytes(value)?;
+        let expression = str::from_utf8(expression).map_err(|_| postcard::Error::DeserializeBadUtf8)?;
+        Ok((Self { expression, ..header }, other_parts))
+    }
+
+    /// Like [`split_value`](Self::split_value), with the expression as separate bytes, which are not validated.
+    fn split_bytes(value: &'a [u8]) -> postcard::Result<(Self, &'a [u8], &'a [u8])> {
         Ok(match *value {
-            [HEADER_FLAG, 0, ..] => (Self::default(), postcard::take_from_bytes::<Vec<[u8; 5]>>(&value[2..])?.1),
+            [HEADER_FLAG, 0, ..] => (Self::default(), &[], postcard::take_from_bytes::<Vec<[u8; 5]>>(&value[2..])?.1),
             [flags, 0, ..] if flags & HEADER_FLAG != 0 => {
                 let ((first_listed, expression), mut other_parts) = postcard::take_from_bytes(&value[2..])?;
                 let expiry_time = if flags & EXPIRY_FLAG != 0 { take_part(&mut other_parts)? } else { None };
-                (Self { expression, first_listed, expiry_time, flags }, other_parts)
+                (Self { expression: "", first_listed, expiry_time, flags }, expression, other_parts)
             }
-            _ => (Self::default(), value),
+            _ => (Self::default(), &[], value),
         })
     }
 
@@ -213,13 +220,19 @@ pub(crate) struct Entry<'a> {
 
 /// Returns whether the metadata `value` of `key` is that of an entry, and has more than a header.
 pub(crate) fn has_entry_state(&(key, value): &(&Hash, &[u8])) -> bool {
-    !is_reserved_key(key) && !Header::split_value(value).is_ok_and(|(_, other_parts)| other_parts.is_empty())
+    !is_reserved_key(key) && !Header::split_bytes(value).is_ok_and(|(_, _, other_parts)| other_parts.is_empty())
 }
 
 impl<'a> Entry<'a> {
-    /// Returns the listings in `value`, in which long details may be empty.
-    pub fn decode_listings(value: &'a [u8]) -> Result<Vec<Listing<'a>>, SourceError> {
-        Ok(take_part(&mut Header::split_value(value)?.1)?.unwrap_or_default())
+    /// Returns whether `value` has a listing of one of `feed_ids`. It allocates nothing, since it runs for every entry.
+    pub fn has_listing(value: &[u8], feed_ids: &[u32]) -> postcard::Result<bool> {
+        let mut parts = Header::split_bytes(value)?.2;
+        for _ in 0..take_part::<usize>(&mut parts)?.unwrap_or(0) {
+            if take_part::<(u32, u8, &[u8])>(&mut parts)?.is_some_and(|(feed_id, ..)| feed_ids.contains(&feed_id)) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// `default_origin` is that of a record with neither a feed nor an override.
@@ -329,7 +342,7 @@ impl<'a> Entry<'a> {
 }
 
 /// Decodes the start of `bytes` and advances it, unless it is empty.
-fn take_part<'a, T: Deserialize<'a>>(bytes: &mut &'a [u8]) -> Result<Option<T>, SourceError> {
+fn take_part<'a, T: Deserialize<'a>>(bytes: &mut &'a [u8]) -> postcard::Result<Option<T>> {
     if bytes.is_empty() {
         return Ok(None);
     }

@@ -16,6 +16,7 @@ pub(crate) const SETTINGS_FILE_NAME: &str = "feeds.toml";
 
 const DEFAULT_DOWNLOAD_INTERVAL: Duration = Duration::from_hours(1);
 const DEFAULT_DOWNLOAD_TIMEOUT: Duration = Duration::from_mins(2);
+const MAX_DOWNLOAD_TIMEOUT: Duration = Duration::from_hours(1);
 const DEFAULT_MAX_DOWNLOAD_BYTES: u64 = 1 << 30;
 
 /// The settings of one watched feed.
@@ -70,6 +71,9 @@ impl WatchedSettings {
                 max_bytes: take_value(&mut table, "max_download_bytes")?.unwrap_or(DEFAULT_MAX_DOWNLOAD_BYTES),
             }),
         };
+        if download.as_ref().is_some_and(|download| download.timeout > MAX_DOWNLOAD_TIMEOUT) {
+            return Err(format!("timeout exceeds the limit of {} s", MAX_DOWNLOAD_TIMEOUT.as_secs()).into());
+        }
         let import: FeedSettings = table.try_into()?;
         Ok(Self {
             rules: FileRules { is_complete, is_rolling_window: import.rolling_window, removal_delay },

@@ -6,9 +6,9 @@ use blindlist_table::{METADATA_SHARD_COUNT, get_metadata_shard_index};
 use blindlist_url::hash_expression;
 use rayon::prelude::*;
 
-use crate::catalog::{AppliedFile, Catalog, FeedState, ImportStamp, PublishedSettings, SourceId};
+use crate::catalog::{AppliedFile, Catalog, FeedState, ImportStamp, PublishedSettings, SourceId, is_reserved_key};
 use crate::contents::StatedEntry;
-use crate::entry::{Entry, Listing, has_entry_state};
+use crate::entry::{Entry, Listing};
 use crate::feed_guard::{FeedDifference, Verdict};
 use crate::guard::{SizeChange, list_unterminated_hashes};
 use crate::rewrite::{Effect, Item, Scope};
@@ -237,8 +237,8 @@ impl Sources<'_> {
         let count_shard = |index| {
             let start = batch.records.partition_point(|record| get_metadata_shard_index(&record.entry.hash) < index);
             let (mut records, mut shared_count, mut missing_count) = (batch.records[start..].iter().peekable(), 0, 0);
-            for (hash, value) in self.metadata.iter_shard(index).filter(has_entry_state) {
-                if Entry::decode_listings(value)?.iter().any(|listing| listing.feed_id == feed_id) {
+            for (hash, value) in self.metadata.iter_shard(index).filter(|(key, _)| !is_reserved_key(key)) {
+                if Entry::has_listing(value, &[feed_id])? {
                     let get_key = |record: &FeedRecord| (record.entry.hash, record.feed_index);
                     while records.next_if(|record| get_key(record) < (*hash, feed_index)).is_some() {}
                     let is_shared = records.next_if(|record| get_key(record) == (*hash, feed_index)).is_some();
@@ -293,8 +293,9 @@ impl Sources<'_> {
                 .removed_feeds
                 .extend(catalog.feeds.remove_entry(&changed.name).map(|(name, feed)| (name, feed.stamp)));
         }
+        let feed_ids: Vec<_> = edits.iter().map(|edit| edit.feed_id).collect();
         let (records, scope) =
-            if edits.is_empty() { (&[][..], Scope::Items) } else { (&batch.records[..], Scope::AllEntries) };
+            if edits.is_empty() { (&[][..], Scope::Items) } else { (&batch.records[..], Scope::Feeds(&feed_ids)) };
         let mut rewrite = self.start_rewrite(&catalog, records, scope, |hash, records, entry| {
             let mut is_changed = false;
             for edit in edits.iter().filter(|edit| !edit.held_hashes.contains(hash)) {

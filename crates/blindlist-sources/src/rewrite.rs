@@ -41,11 +41,13 @@ impl Item for Hash {
 
 /// The entries that an operation visits.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Scope {
+pub(crate) enum Scope<'a> {
     /// Those of its items.
     Items,
     /// Also all that have state.
     AllEntries,
+    /// Also those that have a listing of one of these feeds.
+    Feeds(&'a [u32]),
 }
 
 /// What an operation has done to one entry.
@@ -196,18 +198,24 @@ impl<'a> Resolver<'a> {
         &self,
         index: usize,
         mut items: &'a [T],
-        scope: Scope,
+        scope: Scope<'_>,
         edit: &impl Fn(&Hash, &'a [T], &mut Entry<'a>) -> Effect,
     ) -> Result<ShardUpdate, SourceError> {
         let mut update = ShardUpdate::default();
         let mut stored = self.sources.metadata.iter_shard(index).filter(|(key, _)| !is_reserved_key(key)).peekable();
-        while scope == Scope::AllEntries || !items.is_empty() {
+        while scope != Scope::Items || !items.is_empty() {
             let next_hashes = items.first().map(T::get_hash).into_iter().chain(stored.peek().map(|(key, _)| **key));
             let Some(hash) = next_hashes.min() else { break };
             let old_value = stored.next_if(|(key, _)| **key == hash).map_or(&[][..], |(_, value)| value);
             let entry_items;
             (entry_items, items) = items.split_at(items.iter().take_while(|item| item.get_hash() == hash).count());
-            if entry_items.is_empty() && (scope == Scope::Items || !has_entry_state(&(&hash, old_value))) {
+            let is_in_scope = !entry_items.is_empty()
+                || match scope {
+                    Scope::Items => false,
+                    Scope::AllEntries => has_entry_state(&(&hash, old_value)),
+                    Scope::Feeds(feed_ids) => Entry::has_listing(old_value, feed_ids)?,
+                };
+            if !is_in_scope {
                 continue;
             }
             let mut entry = self.sources.decode_entry(&hash, old_value)?;
@@ -228,7 +236,7 @@ impl Sources<'_> {
         &'a self,
         catalog: &'a Catalog,
         items: &'a [T],
-        scope: Scope,
+        scope: Scope<'_>,
         edit: impl Fn(&Hash, &'a [T], &mut Entry<'a>) -> Effect + Sync,
     ) -> Result<Update, SourceError> {
         self.finish_rewrite(self.start_rewrite(catalog, items, scope, edit)?)
@@ -239,7 +247,7 @@ impl Sources<'_> {
         &'a self,
         catalog: &'a Catalog,
         items: &'a [T],
-        scope: Scope,
+        scope: Scope<'_>,
         edit: impl Fn(&Hash, &'a [T], &mut Entry<'a>) -> Effect + Sync,
     ) -> Result<Rewrite, SourceError> {
         // Earlier releases have listed reserved hashes, which can have no state.
