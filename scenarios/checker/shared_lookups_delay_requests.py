@@ -1,3 +1,4 @@
+# cpus: 4
 """B6, B13, PRI3, PRI4: checks that wait for the same lookups delay the agent's requests, so that the traffic shows demand.
 
 Once a second, each of 60 connections sends 1,000 checks of one URL, which is within the documented limits. The script
@@ -20,9 +21,13 @@ PHASE_SECONDS = 12
 
 
 def run_test():
+    # The servers' sending threads have the priority of the agent's, and would delay it on shared CPUs.
+    cpus = sorted(os.sched_getaffinity(0))
+    os.sched_setaffinity(0, cpus[-2:])
     deployment = Deployment(
         os.environ.get("PLAN_OPTIONS", "--profile reference --clients 2 --data-shards 2 --parity-shards 1")
     )
+    os.sched_setaffinity(0, cpus[:2])
     agent = deployment.add_agent("agent", "idle")
     assert deployment.wait_for_agents(30), "the agent is not protected"
     deployment.start_captures(has_servers=False)

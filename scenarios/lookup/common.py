@@ -245,18 +245,19 @@ def run_relay(ports, rule_connection):
                 output.sendto(datagram, destination)
 
 
-def insert_relay(cluster):
+def insert_relay(cluster, has_server_links=True):
     """Pass it to Cluster. cluster.set_relay_rules then takes dictionaries with the optional keys sources and destinations
     (ports), delay, jitter, burst_jitter and duplicate_delay (seconds), and loss and duplicate (shares). The first match
-    applies. jitter is drawn for each datagram, and burst_jitter once for the datagrams of 50 ms."""
+    applies. jitter is drawn for each datagram, and burst_jitter once for the datagrams of 50 ms.
+    Without has_server_links, only the clients' links pass through the relay."""
+    fields = ["bind_ip", "public_bind_ip"] if has_server_links else ["public_bind_ip"]
+    ports = cluster.get_ports("") if has_server_links else cluster.get_ports("frontend", 0)
     for name in cluster.nodes:
         path = f"cluster/nodes/{name}/config.toml"
         text = open(path).read()
-        open(path, "w").write('bind_ip = "127.0.0.2"\npublic_bind_ip = "127.0.0.2"\n' + text)
+        open(path, "w").write("".join(f'{field} = "127.0.0.2"\n' for field in fields) + text)
     receiver, sender = multiprocessing.Pipe(False)
-    multiprocessing.get_context("fork").Process(
-        target=run_relay, args=(set(cluster.get_ports("")), receiver), daemon=True
-    ).start()
+    multiprocessing.get_context("fork").Process(target=run_relay, args=(set(ports), receiver), daemon=True).start()
     cluster.set_relay_rules = lambda *rules: sender.send(rules)
 
 

@@ -8,7 +8,11 @@ from common import IS_CONTROL, Cluster, get_option, insert_relay, print_log, run
 
 
 def test_reordering():
-    cluster = Cluster("--profile small --tick-ms 200 --clients 16 --slots-per-tick 64 --synthetic 100", insert_relay)
+    # The servers' links have many times the clients' datagrams, and a relay that falls behind loses slots by itself.
+    cluster = Cluster(
+        "--profile small --tick-ms 200 --clients 16 --slots-per-tick 64 --synthetic 100",
+        lambda cluster: insert_relay(cluster, has_server_links=False),
+    )
     agents = [cluster.add_agent() for _ in range(4)]
     wait_for_agents(agents, 30)
     cluster.set_relay_rules(
