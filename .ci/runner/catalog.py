@@ -17,6 +17,8 @@ CONFIG = tomllib.loads((REPOSITORY / ".ci" / "jobs.toml").read_text())
 # Cargo unifies features over the selected packages, so every command selects the whole workspace and shares its build.
 CARGO_TEST = ["cargo", "test", "--locked", "--workspace", "--no-fail-fast"]
 CLUSTER_TEST_DIRECTORY = REPOSITORY / "crates" / "blindlist" / "tests"
+# This keeps some idle time for the builds that other jobs wait for.
+BACKGROUND_RESERVED_SHARE = 1 / 2
 SCENARIO_LIBRARY_NAMES = {"common", "history_check", "history_rules"}
 
 
@@ -77,7 +79,7 @@ def list_test_jobs() -> list[Job]:
         if Path(artifact["target"]["src_path"]).is_relative_to(CLUSTER_TEST_DIRECTORY):
             cluster_test_names |= artifact["test_names"]
     skip_options = [f"--skip={name}" for name in sorted(cluster_test_names)]
-    jobs = [Job("tests/workspace", [*CARGO_TEST, "--", "--exact", *skip_options], CpuClass.SHARED, cpu_count=6)]
+    jobs = [Job("tests/workspace", [*CARGO_TEST, "--", "--exact", *skip_options], CpuClass.SHARED, cpu_count=8)]
     # --skip applies to every executable, so a test that only has the name of a cluster test also needs a job.
     for artifact in artifacts:
         for name in sorted(artifact["test_names"] & cluster_test_names):
@@ -94,7 +96,9 @@ def list_cargo_jobs() -> Iterator[Job]:
     yield Job("lint", [".ci/lint"], CpuClass.BACKGROUND)
     # Cargo locks a target directory, so Clippy has its own.
     clippy = ["cargo", "clippy", "--locked", "--workspace", "--all-targets", f"--target-dir={TARGET_DIRECTORY}/clippy"]
-    yield Job("clippy", [*clippy, "--", "-D", "warnings"], CpuClass.BACKGROUND)
+    # Build scripts would otherwise optimize C code that Clippy never links.
+    profile = ["--config=profile.dev.opt-level=0", "--config=profile.dev.debug=0"]
+    yield Job("clippy", [*clippy, *profile, "--", "-D", "warnings"], CpuClass.BACKGROUND)
     yield Job("planted-bugs", ["crates/blindlist-sim/planted/run.sh"], CpuClass.BACKGROUND)
     yield Job("tests/disk", [*CARGO_TEST, "--test", "disk_and_jobs"], CpuClass.SHARED, ["build"], uses_disk=True)
     # The public URL vectors are not part of the repository.
@@ -113,6 +117,8 @@ def configure_jobs(jobs: list[Job]) -> list[Job]:
         for pattern, cpu_count in CONFIG["exclusive"].items():
             if matches_any(job.name, [pattern]):
                 job.cpu_class, job.cpu_count = CpuClass.EXCLUSIVE, max(job.cpu_count, cpu_count)
+        if job.cpu_class is CpuClass.BACKGROUND:
+            job.reserved_share = BACKGROUND_RESERVED_SHARE
         if job.name in durations:
             apply_duration(job, durations[job.name])
     return jobs

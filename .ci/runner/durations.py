@@ -34,6 +34,6 @@ def write_durations(path: Path, durations: dict[str, Duration]) -> None:
 
 def apply_duration(job: Job, duration: Duration) -> None:
     job.estimated_seconds = duration.seconds
-    if job.cpu_class is not CpuClass.EXCLUSIVE:
+    if job.cpu_class is CpuClass.SHARED:
         share = LOAD_MARGIN * duration.cpu_seconds / duration.seconds / job.cpu_count
         job.reserved_share = min(1, max(MIN_RESERVED_SHARE, ceil(share * SHARE_STEP_COUNT) / SHARE_STEP_COUNT))

@@ -8,7 +8,7 @@ from job import CpuClass, Job
 # A cluster sizes and pins its threads by its affinity mask, so jobs get whole groups of CPUs, and not one large pool.
 CPUS_PER_GROUP = 2
 # The share of the groups that BACKGROUND jobs never use, and SHARED jobs only while no EXCLUSIVE job waits.
-EXCLUSIVE_GROUP_SHARE = 3 / 8
+EXCLUSIVE_GROUP_SHARE = 1 / 3
 
 
 class Scheduler:

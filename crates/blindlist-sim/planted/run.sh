@@ -242,4 +242,5 @@ for options in "${!test_targets[@]}"; do
 done
 echo "built in $SECONDS s"
 export -f expect_test_failure
-printf '%s\0' "${expectations[@]}" | xargs -0 -n 4 -P "$(nproc)" bash -c 'expect_test_failure "$@"' bash
+# The tests of many seeds start one thread for each CPU.
+printf '%s\0' "${expectations[@]}" | xargs -0 -n 4 -P $((($(nproc) + 2) / 3)) bash -c 'expect_test_failure "$@"' bash
