@@ -156,10 +156,10 @@ check_planted_bug missing-suspected blindlist-client/src/queue/mod.rs \
 check_planted_bug wrong-suspected blindlist-client/src/queue/check.rs \
     'if !self.filter_matches.is_empty() {' 'if true {' \
     every_seed_keeps 'suspected without a match'
-check_planted_bug missing-first-match blindlist-client/src/queue/mod.rs \
+check_planted_bug missing-first-match blindlist-client/src/queue/delivery.rs \
     'check.report_first_match(now, version);' '' \
     every_seed_keeps 'had no first match'
-check_planted_bug wrong-first-match blindlist-client/src/queue/mod.rs \
+check_planted_bug wrong-first-match blindlist-client/src/queue/delivery.rs \
     'check.report_first_match(now, version);' \
     'check.report_first_match(now, FreshVersion { number: version.number.max(2) - 1, ..version });' \
     every_seed_keeps 'had a wrong first match'
