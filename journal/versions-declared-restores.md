@@ -37,7 +37,8 @@ written after those functions and their callers, before anything was merged, and
 | 5 versions, a rollback of every disk, an old disk | 117,983 |
 | 4 versions, a restore, a rollback, an old disk | 962,170 |
 
-Operator B is malicious in all three. Each of ten removed rules has a counterexample, of 5 to 18 steps. The start without a silent store is not in the model.
+Operator B is malicious in all three. Each of ten removed rules has a counterexample, of 5 to 18 steps. The start without a silent store is not in the model. Nor is a base that
+has no certificate yet, and there the scenario `seed_clock_repeats_restore_number` found an error: the stores refused to vote for it, because their workers knew higher numbers of the abandoned history.
 
 ## Cost and what remains
 

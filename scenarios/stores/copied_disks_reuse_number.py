@@ -55,9 +55,9 @@ def run_scenario(root: Path) -> str | None:
             shutil.copytree(root / "copies" / name, cluster.get_data_directory(name), dirs_exist_ok=True)
         if "--undeclared" in sys.argv:
             start_replicas()
-            if cluster.run_update({"marker.example": "undeclared"}, timeout_seconds=4).returncode == 0:
+            result = cluster.run_update({"marker.example": "undeclared"})
+            if result.returncode == 0:
                 return "a version was confirmed after an undeclared rollback"
-            result = cluster.run_update({"marker.example": "undeclared"}, timeout_seconds=4)
             if "declare a restore" not in result.stderr:
                 return f"publish does not name the cause: {result.stderr}"
             if (answer := get_answer()) not in ((version, [detail]), (None, [])):

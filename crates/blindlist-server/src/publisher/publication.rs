@@ -93,7 +93,8 @@ pub struct Outcome {
     pub record_count: u64,
 }
 
-/// Why a [`Publication`] has no [`Outcome`]. The list is unchanged, except possibly after [`Self::Interrupted`].
+/// Why a [`Publication`] has no [`Outcome`]. The list is unchanged, except possibly after [`Self::Interrupted`] and
+/// [`Self::HistoryConflict`].
 #[derive(Debug, thiserror::Error)]
 pub enum PublishError {
     /// The resulting list does not fit the table.
@@ -119,8 +120,8 @@ pub enum PublishError {
     /// Neither the publisher nor the stores have a version, and only a seed file may start the list.
     #[error("no version is saved; restore a backup with `init restore`, or sign a first version with `init seed`")]
     SeedRequired,
-    /// A saved version is missing from the history, and no restore is declared.
-    #[error("publication has stopped: {0}")]
+    /// A saved version is missing from the history, and no restore is declared. A proposal stays with the stores.
+    #[error("publication has stopped: {0}; the changes may still be saved if no restore follows")]
     HistoryConflict(crate::HistoryConflict),
     /// Too many publications are waiting.
     #[error("{capacity} publications are already waiting")]

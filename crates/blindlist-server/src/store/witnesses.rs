@@ -21,7 +21,10 @@ impl Witnesses {
     /// Returns whether no member contradicts `staged`. A store that has just started waits for the silent ones.
     pub fn allows_vote(&self, staged: VersionId, replica: &Replica, cells: &Cells, now: Time) -> bool {
         let has_waited = now - self.start_time > replica.peers().get_silence_timeout();
-        cells.iter_known_versions().all(|(_, known)| known.map_or(has_waited, |known| allows_proposal(known, staged)))
+        // The base of a restore needs votes if it is a first version, and its number is below the abandoned ones.
+        let is_allowed =
+            |known: VersionId| replica.scope().is_earlier_number(known.number) || allows_proposal(known, staged);
+        cells.iter_known_versions().all(|(_, known)| known.map_or(has_waited, is_allowed))
     }
 
     /// Returns a member's version whose number the history gives to another one, or that no store or publisher has.

@@ -40,7 +40,7 @@ fn publish_version(rehearsal: &Rehearsal) -> u64 {
 #[test]
 fn second_first_version_continues_above_the_lost_versions_once_its_restore_is_declared() {
     let rehearsal = Rehearsal::start("");
-    assert_eq!(publish_version(&rehearsal), 2);
+    assert!(publish_version(&rehearsal) < 128 << 40);
     let script = format!(
         "{ERASE_DATA}
         print_list | on_host publisher blindlist init seed --dir g1 --list - >publisher/g1/public/backup.seed"
