@@ -278,6 +278,10 @@ impl Sources<'_> {
                 .map(str::to_owned)
                 .collect();
             let exception = record.map_or(had_exception, is_exception);
+            if exception && self.catalog.allowlist.contains_key(&hash) {
+                // The URL stays allowlisted, and its exception only follows the covering entries.
+                continue;
+            }
             let exception_url = exceptions.get(&hash).copied();
             if let Some(url) = exception_url.filter(|_| exception && names.is_empty()) {
                 names = if had_exception { &self.catalog } else { target_catalog }.describe_exception(url).sources;

@@ -16,6 +16,7 @@ fn create_changed_list() -> (Publisher, Version) {
     publisher.update_feed("good", "kept.example\ndeleted.example\nscam.example\n");
     let update = "op,url\nupsert,manual.example\ndelete,deleted.example\n";
     publisher.publish_text(update, create_options(ManualMode::Update)).unwrap();
+    publisher.allow_urls(&["wrong.example/page"]).unwrap();
     (publisher, version)
 }
 

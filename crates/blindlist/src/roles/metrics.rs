@@ -31,8 +31,8 @@ pub(super) fn add_server_metrics(metrics: &mut Metrics, report: &ServerReport) {
             add_replica_metrics(metrics, &status.replica);
             let faults = sources.feeds.iter().map(|(name, feed)| (name, feed.fault.is_some()));
             metrics.add_gauge("feed_fault", "1 if the list does not follow the feed's file, or with a dot its directory").set_by_label("feed", faults);
-            let ages = sources.feeds.iter().filter_map(|(name, feed)| Some((name, feed.get_age(read_clock().unix_seconds)?.as_secs())));
-            metrics.add_gauge("feed_age_seconds", "The time since the feed's newest imported file was modified").set_by_label("feed", ages);
+            let ages = sources.feeds.iter().map(|(name, feed)| (name, feed.get_age(read_clock().unix_seconds).unwrap_or_default().as_secs()));
+            metrics.add_gauge("feed_age_seconds", "The time since the feed's newest imported file was modified, or 0 without one").set_by_label("feed", ages);
             metrics.add_gauge("held_entries", "Entries of feeds that are not listed until a person accepts them").set_count(sources.held_entries.len());
         }
     }

@@ -111,7 +111,8 @@ fn faulty_feeds_keep_their_entries_and_are_named_while_the_others_continue() {
         assert!(fixture.run("status").stdout.contains(&format!("feed {feed} is {fault}")));
     }
     let metrics = fixture.fetch_publisher_metrics();
-    assert_eq!(metrics.lines().filter(|line| line.starts_with("blindlist_feed_age_seconds")).count(), 5);
+    let age = metrics.lines().find(|line| line.starts_with("blindlist_feed_age_seconds") && line.contains("gone.txt"));
+    assert!((1..600).contains(&age.unwrap().rsplit(' ').next().unwrap().parse::<u64>().unwrap()), "{age:?}");
     let faulty: Vec<_> =
         metrics.lines().filter(|line| line.starts_with("blindlist_feed_fault") && line.ends_with(" 1")).collect();
     assert!(faulty.len() == 5 && faulty.concat().contains(r#"feed="new \"page\".txt""#), "{faulty:?}");
@@ -363,6 +364,7 @@ fn export_marks_exceptions_and_publish_reads_them_back() {
     fixture.write_file("list.txt", "||v.example^\n@@||v.example/help/\n||other.example^\n");
     fixture.run("cluster up --list list.txt").expect_exit_code(0);
     assert_eq!(fixture.run_json("allow https://other.example/contact")["added"], 1);
+    fixture.expect_results("v.example/kit other.example", "v.example/help/faq www.other.example/contact?a=1");
     let (expected, export) = (fixture.run("export").stdout, fixture.run("export --urls").expect_exit_code(0));
     let exceptions = export.parse_lines().into_iter().filter(|line| line["exception"] == true);
     let exceptions: BTreeSet<_> = exceptions.map(|line| format!("{} {}", line["url"], line["sources"])).collect();
