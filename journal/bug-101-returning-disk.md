@@ -32,3 +32,5 @@ ends the risk, because its jump skips the numbers of the lost history.
 
 **Failed attempts.** The first version counted a late download of older, unlinked certificates as a conflict, so that an empty node could exit while
 it refilled. `seed_file_or_empty_disk_refills_one_store_across_a_restore_without_another_jump` found that before it was merged.
+
+**Since 0.3.0.** [A declared restore](versions-declared-restores.md) replaces this mechanism. That entry has the present tests, and what remains open.

@@ -42,3 +42,5 @@ The launcher was changed to mark a first start only in the process that has crea
 Two starts from one copy then confirmed different numbers, where both had confirmed version 3. But `replacement_in_turn_loses_history`, which enumerates
 the versions from 1, no longer finished. Most scenarios and the checks with earlier releases start such a cluster, and only 16 were run, so the change was dropped.
 It would also have left a copy from between the marker and the publisher's start.
+
+**Since 0.3.0.** [A declared restore](versions-declared-restores.md) replaces this mechanism. That entry has the present tests, and what remains open.

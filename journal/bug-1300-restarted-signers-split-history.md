@@ -1,4 +1,4 @@
-# Bug 1300: each operator can end with another history if the signers of a jump restart (open)
+# Bug 1300: each operator can end with another history if the signers of a jump restart
 
 **Found by.** The developer of the fix of [bug 1022](bug-1022-late-survivor-stops-restore.md), in the simulator. Real processes show it when they start on those files.
 
@@ -15,3 +15,5 @@ would stop a restore whose store has died. A tester has confirmed that remedy.
 confirmed versions on real processes ([bugs 1880, 1882 and 1883](bug-1880-intact-publisher-yields.md)), and is undone. Keeping the dropped receipt would need a new file, and help only the stores that have signed.
 
 **Test.** Three tests named `known_issue_1300_*` and the scenario `interrupted_restore_splits_history --split` are expected to fail.
+
+**Since 0.3.0.** [A declared restore](versions-declared-restores.md) replaces this mechanism. That entry has the present tests, and what remains open.

@@ -13,3 +13,5 @@
 **Open.** If the old disk's numbers have jumped since the backup too, no certificate orders the two histories, as in [bug 785](bug-785-old-quorums-displace-restored-history.md). Commit 9a3eb3d let it yield once all parties had a higher restore prefix. Wrong clocks can reverse that order ([bug 1884](bug-1880-intact-publisher-yields.md)), so it is undone. Three tests named `known_issue_1443_*` and the scenario `interrupted_restore_splits_history` are expected to fail.
 
 **Cost.** None.
+
+**Since 0.3.0.** [A declared restore](versions-declared-restores.md) replaces this mechanism. That entry has the present tests, and what remains open.

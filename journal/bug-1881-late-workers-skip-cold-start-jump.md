@@ -18,3 +18,5 @@ This follows from the code, and was not reproduced.
 **Test.** The scenario `late_workers_skip_cold_start_jump`.
 
 **Cost.** A worker that is behind a jump and a later version needs one more request. If the stores lack the patches, its other downloads pause once for ten control ticks.
+
+**Since 0.3.0.** [A declared restore](versions-declared-restores.md) replaces this mechanism. That entry has the present tests, and what remains open.

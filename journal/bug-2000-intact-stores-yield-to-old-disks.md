@@ -11,3 +11,5 @@
 **Test.** `intact_stores_keep_their_history_beside_old_disks_with_higher_numbers`, `clocks_of_one_operator_decide_no_jump_while_a_store_of_the_other_is_down` and the scenario `intact_operator_yields_to_old_disks`.
 
 **Cost.** Availability. If both histories have jumped since the backup and no publisher leads, two old disks of one operator stop versions until they are erased. They hear the same reports as the intact stores above, so no rule can make only them yield. `known_issue_785_abandoned_quorum_of_one_operator_refills_without_a_leader` passed before this fix.
+
+**Since 0.3.0.** [A declared restore](versions-declared-restores.md) replaces this mechanism. That entry has the present tests, and what remains open.

@@ -1,4 +1,4 @@
-# Bug 2044: two returning disks of different histories stop a restore (open)
+# Bug 2044: two returning disks of different histories stop a restore
 
 **Found by.** An independent tester of the operator's tools, in 6 of 119 random restores.
 
@@ -9,3 +9,5 @@
 **Open.** No fix was attempted. Further rules for yielding have lost confirmed versions, in the attempt at [bug 1300](bug-1300-restarted-signers-split-history.md) and in [bug 2000](bug-2000-intact-stores-yield-to-old-disks.md).
 
 **Test.** `known_issue_2044_*` in the simulator is expected to fail. The tester's script depends on the order in which the nodes connect.
+
+**Since 0.3.0.** [A declared restore](versions-declared-restores.md) replaces this mechanism. That entry has the present tests, and what remains open.

@@ -11,3 +11,5 @@
 **Test.** The scenario `copied_disks_reuse_number`.
 
 **Cost.** The first version after a restart of all stores is up to 1 s later.
+
+**Since 0.3.0.** [A declared restore](versions-declared-restores.md) replaces this mechanism. That entry has the present tests, and what remains open.

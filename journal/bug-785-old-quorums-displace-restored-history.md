@@ -31,3 +31,5 @@ history hold the same files and see the same reports, and must not yield
 **Related.** The same tester saw stores that had caught up with the restored history stay ignored, which stopped all versions. They still reported
 their receipt of a lost version. A store now omits a receipt that is not in its history
 (`stores_that_signed_a_lost_version_without_saving_it_rejoin_the_restored_history`).
+
+**Since 0.3.0.** [A declared restore](versions-declared-restores.md) replaces this mechanism. That entry has the present tests, and what remains open.

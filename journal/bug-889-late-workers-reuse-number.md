@@ -16,3 +16,5 @@ version. The numbers that they skip do not count towards the 2^20 versions that 
 Each cold start adds one snapshot for the retention, and one certificate to `jumps`. Lookups resume only once the workers have the new version. The replication lanes have one more kind of object.
 
 **Failed attempts.** f565f76 jumped without keeping the certificates. It caused bugs [961](bug-961-cold-start-abandons-publisher.md) and [963](bug-963-standby-exits-after-cold-start.md), and was undone.
+
+**Since 0.3.0.** [A declared restore](versions-declared-restores.md) replaces this mechanism. That entry has the present tests, and what remains open.

@@ -40,6 +40,8 @@ written after those functions and their callers, before anything was merged, and
 Operator B is malicious in all three. Each of ten removed rules has a counterexample, of 5 to 18 steps. The start without a silent store is not in the model. Nor is a base that
 has no certificate yet, and there the scenario `seed_clock_repeats_restore_number` found an error: the stores refused to vote for it, because their workers knew higher numbers of the abandoned history.
 
+The simulator ran the 300 new seeds from 900,000 without a failure. 29 of them had 70 restores, after which 73 faults returned abandoned disks.
+
 ## Cost and what remains
 
 - **A rollback of every disk that nobody declares and nobody can see repeats numbers** (bug 104). The jump after each cold start used to hide that. It needs every frontend and worker, and the
