@@ -74,6 +74,7 @@ In `tests/versions`, every restore now has a certificate, and nodes refill where
 | `old_copies_of_every_disk_reuse_no_number` | Declares its restore |
 | `six_old_disks_and_a_restored_publisher_lose_a_version_*` (simulation) | The frontends now prevent that loss: `*_refuse_until_the_restore_is_declared`. `old_disks_of_all_servers_lose_a_version_*` still shows that the checker finds one |
 | `service_heals_when_the_stores_return_to_an_earlier_history`, `client_follows_a_restored_history_with_a_lower_epoch_*` (lookup path) | They demanded that an undeclared rollback is followed. The same cases now refuse it, and follow the declared restore: `frontends_refuse_*`, `client_refuses_*` |
+| The client's `stale_mirror_undoes_no_restore_*` and `restored_version_answers_*` | The restored version has format 2, which orders it where the epoch did |
 | `agreement/survivor/model.rs` | `agreement/model/restores.rs` |
 | `epoch_orders_histories_that_share_their_numbers` | `format_2_replaces_a_lost_history_*` and `versions_after_an_undeclared_rollback_contradict_*` |
 | `second_first_version_of_a_generation_*` (operations) | `second_first_version_continues_above_the_lost_versions_once_*` |

@@ -127,10 +127,11 @@ fn older_prefilter_answers_nothing_after_an_answer_from_the_links() {
 }
 
 #[test]
-fn restored_version_answers_although_a_lost_one_with_a_higher_number_has() {
+fn version_of_format_2_answers_although_a_lost_one_of_format_1_with_a_higher_number_has() {
     let mut view = create_split_view(7, 7);
     assert!(view.answered_version.record_answer(7));
-    let restored = Manifest { epoch: 1, ..create_filter(4, b"").unwrap().version.manifest().clone() };
+    let extension = Some(ManifestExtension::new(Trust::new(&DEPLOYMENT.trust).unwrap().initial_geometry()));
+    let restored = Manifest { extension, ..create_filter(4, b"").unwrap().version.manifest().clone() };
     view.set_filter_validity(None);
     view.compare_filter_history(Some(&restored));
     set_version(&mut view, create_id(4, b""), false);

@@ -10,12 +10,14 @@ use blindlist_table::{PopularSites, PrefilterState, Table};
 
 use crate::{Checker, ClientNode, ClientOptions, DownloadFault, FilterLoader, SystemFetcher};
 
+const UPGRADE_EPOCH: u64 = 2;
+
 /// Writes an empty list as the versions 1 and `number`.
 fn write_mirror(deployment: &Deployment, directory: &Path, (number, epoch, issue_time): (u64, u64, u64)) {
     write_history(deployment, directory, (number > 1).then_some(number), (epoch, issue_time));
 }
 
-/// Writes an empty list as version 1, and then as each of `numbers`.
+/// Writes an empty list as version 1, and then as each of `numbers`. They have format 2 from [`UPGRADE_EPOCH`] on.
 fn write_history(
     deployment: &Deployment,
     directory: &Path,
@@ -49,7 +51,15 @@ fn write_history(
     let mut manifests = vec![first];
     for number in numbers {
         let parent = &manifests[manifests.len() - 1];
-        manifests.push(Manifest { number, epoch, issue_time, parent: parent.compute_id(), ..parent.clone() });
+        let extension = (epoch >= UPGRADE_EPOCH).then(|| ManifestExtension::new(trust.initial_geometry()));
+        manifests.push(Manifest {
+            extension,
+            number,
+            epoch,
+            issue_time,
+            parent: parent.compute_id(),
+            ..parent.clone()
+        });
     }
     let mut writer = FilterWriter::new(Arc::new(FileDisk::open(directory).unwrap()), trust, secret.clone());
     for manifest in manifests {
@@ -73,7 +83,7 @@ fn create_deployment() -> Deployment {
 fn stale_mirror_undoes_no_restore_whatever_the_numbers_and_issue_times() {
     let deployment = create_deployment();
     let create_random = || Box::new(SeededRandom::new(0));
-    // In the first case the lost publisher's clock was ahead. In the second the restore has used numbers again.
+    // In the first case the lost publisher's clock was ahead. In the second an earlier release has used numbers again.
     for (lost, restored) in [((6, 9, 900), (1 << 40, 2, 200)), ((6, 1, 100), (3, 2, 200))] {
         let root = tempfile::tempdir().unwrap();
         write_mirror(&deployment, &root.path().join("lost"), lost);
