@@ -126,7 +126,7 @@ impl HistoryScope {
 
     /// Returns the number of the successor of the version `saved`, which is 0 before the first one.
     pub fn get_next_number(&self, saved: u64) -> u64 {
-        self.numbers.start.max(saved + 1)
+        self.numbers.start.max(saved.saturating_add(1))
     }
 
     /// Returns whether `manifest` is the base, or has this history's serial and a number that may follow its parent.
