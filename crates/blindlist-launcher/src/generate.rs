@@ -17,6 +17,7 @@ use crate::ClusterError;
 use crate::error::wrap_file_error;
 use crate::layout::{ClusterFile, ClusterLayout, FORMAT_VERSION, ProcessEntry};
 use crate::ports::{find_free_ports, find_privileged_port};
+use crate::synthetic::DetailSizes;
 
 const KEY_VALIDITY_SECONDS: u64 = 10 * 365 * 24 * 3600;
 /// The UDP socket and the management endpoint share a number.
@@ -29,7 +30,7 @@ pub enum InitialList {
     /// These changes, applied to the empty list, and its encoded metadata.
     Changes(Vec<Change>, Vec<u8>),
     /// This many [synthetic](crate::synthetic) records. Each host derives the seed file at its first start.
-    Synthetic(u64),
+    Synthetic(u64, DetailSizes),
 }
 
 /// The choices for a new cluster other than its [`DeploymentSpec`].
@@ -113,11 +114,11 @@ pub(crate) fn write_configuration(
     if options.placement.is_none() {
         processes.iter_mut().for_each(|entry| entry.host = None);
     }
-    let synthetic_count = match options.initial_list {
-        InitialList::Synthetic(count) => Some(count),
-        InitialList::Changes(..) => None,
+    let (synthetic_count, synthetic_details) = match options.initial_list {
+        InitialList::Synthetic(count, details) => (Some(count), details),
+        InitialList::Changes(..) => (None, DetailSizes::default()),
     };
-    Ok(ClusterFile { format_version: FORMAT_VERSION, creation_time, synthetic_count, processes })
+    Ok(ClusterFile { format_version: FORMAT_VERSION, creation_time, synthetic_count, synthetic_details, processes })
 }
 
 fn create_loopback_placement() -> Placement {

@@ -26,6 +26,8 @@ pub(crate) struct ClusterFile {
     pub creation_time: u64,
     /// Set if each host derives the seed file from this count.
     pub synthetic_count: Option<u64>,
+    #[serde(default)]
+    pub synthetic_details: crate::synthetic::DetailSizes,
     pub processes: Vec<ProcessEntry>,
 }
 

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use blindlist_api::ApiError;
 use blindlist_api::publisher_api::{PublishOptions, PublishReport, publish_changes, publish_with_expressions};
-use blindlist_launcher::synthetic::create_synthetic_record;
+use blindlist_launcher::synthetic::DetailSizes;
 use blindlist_protocol::{MIN_RESTORE_DISTANCE, is_start_number};
 use blindlist_runtime::{Time, read_clock};
 use blindlist_table::Change;
@@ -65,7 +65,7 @@ impl Updater {
             Self { socket_path, options, exceptions, step, started_step: step, versions: BTreeMap::new() };
         let deadline = read_clock().time + timeout;
         if list.is_some() {
-            updater.check_list_is_synthetic(deadline, interrupt)?;
+            updater.check_list_is_synthetic(<DetailSizes as clap::ValueEnum>::value_variants(), deadline, interrupt)?;
         }
         let options = PublishOptions { replace: list.is_some(), dry_run: true, ..options };
         let changes = list.unwrap_or_default();
@@ -78,17 +78,26 @@ impl Updater {
         Ok(updater)
     }
 
-    /// Fails unless the publisher's list is empty or synthetic, so that no run changes a list that users depend on.
-    pub fn check_list_is_synthetic(&self, deadline: Time, interrupt: &AtomicBool) -> Result<(), LoadError> {
+    /// Fails unless the publisher's list is empty or synthetic with one of `details`, so that no run changes a list in use.
+    pub fn check_list_is_synthetic(
+        &self,
+        details: &[DetailSizes],
+        deadline: Time,
+        interrupt: &AtomicBool,
+    ) -> Result<(), LoadError> {
         let options = PublishOptions { dry_run: true, ..PublishOptions::default() };
         let record_count = self.retry_request(&[], options, deadline, interrupt)?.0.record_count;
         // Generated updates keep the record count, and modify only the first half of the records.
-        let probe = [Change::Upsert(create_synthetic_record(record_count * 3 / 4))];
+        let mut is_synthetic = record_count == 0;
+        for sizes in details {
+            let probe = [Change::Upsert(sizes.create_record(record_count * 3 / 4))];
+            is_synthetic = is_synthetic || !self.retry_request(&probe, options, deadline, interrupt)?.0.has_changes();
+        }
         check_input(
-            record_count == 0 || !self.retry_request(&probe, options, deadline, interrupt)?.0.has_changes(),
+            is_synthetic,
             format_args!(
                 "the list of {record_count} records behind --publisher-socket is not synthetic and may be in use; \
-                 expected an empty list or that of `cluster up --synthetic`"
+                 expected an empty list or that of `cluster up --synthetic` with the same --details"
             ),
         )
     }

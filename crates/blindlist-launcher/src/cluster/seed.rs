@@ -15,7 +15,6 @@ use blindlist_table::Change;
 use super::LocalCluster;
 use crate::ClusterError;
 use crate::error::wrap_file_error;
-use crate::synthetic::create_synthetic_record;
 
 impl LocalCluster {
     /// Writes the seed file of `contents` to `path`. It depends on nothing else but the cluster directory.
@@ -50,7 +49,8 @@ impl LocalCluster {
         let source = match self.file.synthetic_count {
             Some(count) => {
                 let path = self.layout.get_data_root().join(SEED_FILE_NAME);
-                let changes: Vec<_> = (0..count).map(create_synthetic_record).map(Change::Upsert).collect();
+                let changes: Vec<_> =
+                    (0..count).map(|index| Change::Upsert(self.file.synthetic_details.create_record(index))).collect();
                 self.write_seed_file(
                     Edit { metadata_changes: encode_domain_list_metadata(), ..changes.into() },
                     &path,

@@ -40,6 +40,9 @@ pub(super) struct VersionAnswers {
 /// The answers of a run, counted by version and by the steps in which they are correct.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(super) struct AnswerCounts {
+    /// Whether an answer may lack its least specific matches, as with stripes when their details would come too late.
+    #[serde(skip)]
+    allows_prefix: bool,
     pub versions: BTreeMap<u64, VersionAnswers>,
     /// The answers that are correct in no step.
     impossible_count: u64,
@@ -71,6 +74,10 @@ impl VersionAnswers {
 }
 
 impl AnswerCounts {
+    pub fn new(is_striped: bool) -> Self {
+        Self { allows_prefix: is_striped, ..Self::default() }
+    }
+
     /// Records the result of a check for `target`. Returns the step that the answer shows to be applied, if any.
     pub fn record_outcome(&mut self, list: &SyntheticList, target: Target, outcome: &CheckOutcome) -> Option<u64> {
         if target == Target::Unlisted {
@@ -95,7 +102,9 @@ impl AnswerCounts {
         matches: &[Match],
         offset: Duration,
     ) -> Option<u64> {
-        let is_expected = |is_after_change| are_equal(matches, &target.get_matches(is_after_change));
+        let max_count = if self.allows_prefix { matches.len().max(1) } else { usize::MAX };
+        let is_expected =
+            |is_after_change| are_equal(matches, list.get_matches(target, is_after_change).iter().take(max_count));
         let (step, answers) = (list.get_change_step(target), self.extend_version(version, offset));
         if is_expected(true) {
             return (step > 0).then_some(step).inspect(|&step| *answers.counts_from.entry(step).or_default() += 1);
@@ -164,17 +173,20 @@ impl AnswerCounts {
 }
 
 /// Both lists are ordered from the most specific expression.
-fn are_equal(matches: &[Match], expected: &[ListLine]) -> bool {
+fn are_equal<'a>(matches: &[Match], expected: impl Iterator<Item = &'a ListLine>) -> bool {
     let actual = matches.iter().map(|found| (&found.expression, Some(found.threat_type), Some(&found.detail)));
-    actual.eq(expected.iter().map(|line| (&line.url, line.threat_type, line.detail.as_ref())))
+    actual.eq(expected.map(|line| (&line.url, line.threat_type, line.detail.as_ref())))
 }
 
 #[cfg(test)]
 pub(super) mod tests {
+    use blindlist_launcher::synthetic::DetailSizes;
+
     use super::*;
 
     /// One change group per step, so `Added(g)` is listed from step `g + 1`.
-    pub const LIST: SyntheticList = SyntheticList { record_count: 1000, changes_per_update: 5 };
+    pub const LIST: SyntheticList =
+        SyntheticList { record_count: 1000, changes_per_update: 5, details: DetailSizes::Mixed };
 
     pub fn create_matches(target: Target, is_after_change: bool) -> Vec<Match> {
         let convert = |line: ListLine| Match {
@@ -182,7 +194,7 @@ pub(super) mod tests {
             threat_type: line.threat_type.unwrap(),
             detail: line.detail.unwrap(),
         };
-        target.get_matches(is_after_change).into_iter().map(convert).collect()
+        LIST.get_matches(target, is_after_change).into_iter().map(convert).collect()
     }
 
     /// Each answer is a version, a target and whether it shows the target's change.
@@ -207,6 +219,20 @@ pub(super) mod tests {
         assert_eq!(count_wrong(&consistent, &[(7, 2), (8, 2)]), 1);
         assert_eq!(count_wrong(&[(7, Target::Added(1), true), (7, Target::Changed(0), false)], &[]), 1);
         assert_eq!(count_wrong(&[(7, Target::Added(1), true), (8, Target::Added(1), false)], &[]), 1);
+    }
+
+    #[test]
+    fn only_striped_answers_may_lack_their_least_specific_match() {
+        let target = Target::ChangedWithPath(0);
+        let matches = create_matches(target, true);
+        let count_impossible = |is_striped, matches: &[Match]| {
+            let mut counts = AnswerCounts::new(is_striped);
+            counts.record_answer(&LIST, target, 1, matches, Duration::ZERO);
+            counts.impossible_count
+        };
+        let answers = [&matches[..], &matches[..1], &matches[1..], &[]];
+        assert_eq!(answers.map(|matches| count_impossible(true, matches)), [0, 0, 1, 1]);
+        assert_eq!(answers.map(|matches| count_impossible(false, matches)), [0, 1, 1, 1]);
     }
 
     #[test]

@@ -103,7 +103,8 @@ pub fn run_load(options: &LoadOptions, interrupt: &AtomicBool) -> Result<LoadSum
     list.check_step(final_step)?;
     options.validate(update_count)?;
     let step = AtomicU64::new(initial_step);
-    let mut streams = create_streams(options, &step)?;
+    let link_profile = config.trust.get_unverified_link_profile();
+    let mut streams = create_streams(options, link_profile.stripe_count > 1, &step)?;
 
     let connect = |socket_path| {
         Updater::connect(
@@ -118,7 +119,11 @@ pub fn run_load(options: &LoadOptions, interrupt: &AtomicBool) -> Result<LoadSum
     };
     let mut updater = run.publisher_socket.clone().map(connect).transpose()?;
     if let Some(updater) = updater.as_ref().filter(|_| update_count > 0) {
-        updater.check_list_is_synthetic(blindlist_runtime::read_clock().time + run.get_timeout(), interrupt)?;
+        updater.check_list_is_synthetic(
+            &[list.details],
+            blindlist_runtime::read_clock().time + run.get_timeout(),
+            interrupt,
+        )?;
     }
     let mut pool = SessionPool::new(&config, options.count_sessions(), run)?;
     let start_sessions = pool.create_session_starter();
@@ -143,7 +148,6 @@ pub fn run_load(options: &LoadOptions, interrupt: &AtomicBool) -> Result<LoadSum
 
     let mut answers = AnswerCounts::default();
     streams.into_iter().for_each(|stream| answers.merge(stream.answers));
-    let link_profile = config.trust.get_unverified_link_profile();
     let record = LoadRecord {
         parameters: RunParameters { link_profile, list, initial_step, start_unix_ms: run.start_unix_ms, duration },
         counts,
@@ -163,7 +167,11 @@ fn list_publications(updater: &Updater, clock: RunClock, final_step: Option<u64>
     Publications { versions: versions.collect(), final_step: final_step.unwrap_or(updater.started_step) }
 }
 
-fn create_streams<'a>(options: &LoadOptions, step: &'a AtomicU64) -> Result<Vec<GeneratedStream<'a>>, LoadError> {
+fn create_streams<'a>(
+    options: &LoadOptions,
+    is_striped: bool,
+    step: &'a AtomicU64,
+) -> Result<Vec<GeneratedStream<'a>>, LoadError> {
     let session_count = options.count_sessions();
     let stream_count = options.run.get_submit_thread_count(session_count);
     let create_stream = |stream_index: usize| {
@@ -175,7 +183,7 @@ fn create_streams<'a>(options: &LoadOptions, step: &'a AtomicU64) -> Result<Vec<
             stream_index,
             client_count,
         )?;
-        let (list, probe_offset, answers) = (options.list, Duration::ZERO, AnswerCounts::default());
+        let (list, probe_offset, answers) = (options.list, Duration::ZERO, AnswerCounts::new(is_striped));
         Ok(GeneratedStream { list, traffic, stream_index, stream_count, step, probe_offset, answers })
     };
     (0..stream_count).map(create_stream).collect()

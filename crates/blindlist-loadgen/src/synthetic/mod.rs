@@ -9,7 +9,7 @@ mod traffic;
 use std::ops::Range;
 
 use blindlist_feed::ListLine;
-use blindlist_launcher::synthetic::{create_synthetic_record, get_synthetic_expression};
+use blindlist_launcher::synthetic::{DetailSizes, get_synthetic_expression};
 use blindlist_table::{Change, Record, ThreatType};
 use blindlist_url::hash_expression;
 
@@ -31,6 +31,10 @@ pub struct SyntheticList {
     /// Additions, changes and deletions in each update, rounded up to a multiple of 5
     #[arg(long, default_value_t = 100)]
     pub changes_per_update: u32,
+    /// The details of the list and of its updates, as in `cluster up --details`
+    #[arg(long, value_enum, default_value_t)]
+    #[serde(default)]
+    pub details: DetailSizes,
 }
 
 /// The entries that a generated URL matches.
@@ -63,7 +67,7 @@ impl SyntheticList {
 
     /// Fails if `step` exceeds [`get_max_step`](Self::get_max_step).
     pub fn check_step(&self, step: u64) -> Result<(), LoadError> {
-        let (Self { record_count, changes_per_update }, max_step) = (self, self.get_max_step());
+        let (Self { record_count, changes_per_update, .. }, max_step) = (self, self.get_max_step());
         check_input(
             step <= max_step,
             format_args!("{record_count} records allow {max_step} updates of {changes_per_update} changes, not {step}"),
@@ -72,7 +76,7 @@ impl SyntheticList {
 
     /// Returns the lines of the first version.
     pub fn iter_list_lines(&self) -> impl Iterator<Item = ListLine> {
-        (0..self.record_count).map(create_original_line)
+        (0..self.record_count).map(|index| self.create_original_line(index))
     }
 
     /// Returns the lines of update `step`, from 1.
@@ -80,7 +84,13 @@ impl SyntheticList {
         let lines = self.get_groups(step).flat_map(|group| {
             let [first, second] =
                 [0, 1].map(|index| ListLine::new_delete(get_synthetic_expression(RECORDS_PER_GROUP * group + index)));
-            [first, second, create_changed_line(group), create_path_line(group), create_added_line(group)]
+            [
+                first,
+                second,
+                self.create_changed_line(group),
+                self.create_path_line(group),
+                self.create_added_line(group),
+            ]
         });
         lines.collect()
     }
@@ -89,7 +99,7 @@ impl SyntheticList {
     pub fn get_update_changes(&self, step: u64) -> Vec<Change> {
         let convert = |line: ListLine| match (hash_expression(&line.url), line.threat_type.zip(line.detail)) {
             (hash, Some((threat_type, detail))) => {
-                Change::Upsert(Record::new(hash, threat_type, &detail).expect("generated details are short"))
+                Change::Upsert(Record::new(hash, threat_type, &detail).expect("generated details are valid"))
             }
             (hash, None) => Change::Delete(hash),
         };
@@ -99,7 +109,7 @@ impl SyntheticList {
     /// Returns a URL of one expression that update `step` lists, if there is such an update.
     pub fn create_probe(&self, step: u64) -> Option<(String, Target)> {
         let group = (1..=self.get_max_step()).contains(&step).then(|| self.get_groups(step).start)?;
-        Some((create_added_line(group).url, Target::Added(group)))
+        Some((self.create_added_line(group).url, Target::Added(group)))
     }
 
     /// Returns the step that changes the answer for `target`, or 0 if none does.
@@ -111,6 +121,45 @@ impl SyntheticList {
                 group / self.get_groups_per_step() + 1
             }
         }
+    }
+
+    /// Returns the entries that `target` matches before its change step, or from that step on.
+    pub fn get_matches(&self, target: Target, is_after_change: bool) -> Vec<ListLine> {
+        match (target, is_after_change) {
+            (Target::Unlisted, _) | (Target::Deleted(_), true) | (Target::Added(_), false) => Vec::new(),
+            (Target::Stable(index), _) | (Target::Deleted(index), false) => vec![self.create_original_line(index)],
+            (Target::Changed(group) | Target::ChangedWithPath(group), false) => {
+                vec![self.create_original_line(get_changed_index(group))]
+            }
+            (Target::Changed(group), true) => vec![self.create_changed_line(group)],
+            (Target::ChangedWithPath(group), true) => {
+                vec![self.create_path_line(group), self.create_changed_line(group)]
+            }
+            (Target::Added(group), true) => vec![self.create_added_line(group)],
+        }
+    }
+
+    fn create_original_line(&self, index: u64) -> ListLine {
+        let record = self.details.create_record(index);
+        let threat_type = record.threat_type().expect("synthetic records are threats");
+        ListLine::new(get_synthetic_expression(index), threat_type, record.detail())
+    }
+
+    fn create_changed_line(&self, group: u64) -> ListLine {
+        self.create_upsert_line(Target::Changed(group), ThreatType::Phishing, format!("changed record {group}"))
+    }
+
+    fn create_path_line(&self, group: u64) -> ListLine {
+        self.create_upsert_line(Target::ChangedWithPath(group), ThreatType::Malware, format!("added path {group}"))
+    }
+
+    fn create_added_line(&self, group: u64) -> ListLine {
+        self.create_upsert_line(Target::Added(group), ThreatType::Unwanted, format!("added host {group}"))
+    }
+
+    fn create_upsert_line(&self, target: Target, threat_type: ThreatType, label: String) -> ListLine {
+        let expression = target.get_expression().expect("an updated target has an expression");
+        ListLine::new_upsert(expression, threat_type, self.details.create_detail(label))
     }
 
     fn get_groups_per_step(&self) -> u64 {
@@ -128,53 +177,18 @@ impl SyntheticList {
 }
 
 impl Target {
-    /// Returns the matching entries before the target's change step, or from that step on.
-    pub fn get_matches(self, is_after_change: bool) -> Vec<ListLine> {
-        match (self, is_after_change) {
-            (Self::Unlisted, _) | (Self::Deleted(_), true) | (Self::Added(_), false) => Vec::new(),
-            (Self::Stable(index), _) | (Self::Deleted(index), false) => vec![create_original_line(index)],
-            (Self::Changed(group) | Self::ChangedWithPath(group), false) => {
-                vec![create_original_line(get_changed_index(group))]
-            }
-            (Self::Changed(group), true) => vec![create_changed_line(group)],
-            (Self::ChangedWithPath(group), true) => vec![create_path_line(group), create_changed_line(group)],
-            (Self::Added(group), true) => vec![create_added_line(group)],
-        }
-    }
-
     /// Returns the target's most specific expression.
     pub fn get_expression(self) -> Option<String> {
         match self {
             Self::Unlisted => None,
             Self::Stable(index) | Self::Deleted(index) => Some(get_synthetic_expression(index)),
-            _ => self.get_matches(true).into_iter().next().map(|line| line.url),
+            Self::Changed(group) => Some(get_synthetic_expression(get_changed_index(group))),
+            Self::ChangedWithPath(group) => Some(get_synthetic_expression(get_changed_index(group)) + ADDED_PATH),
+            Self::Added(group) => Some(format!("added-{group}.example/")),
         }
     }
 }
 
 fn get_changed_index(group: u64) -> u64 {
     RECORDS_PER_GROUP * group + 2
-}
-
-fn create_original_line(index: u64) -> ListLine {
-    let record = create_synthetic_record(index);
-    ListLine::new(
-        get_synthetic_expression(index),
-        record.threat_type().expect("synthetic records are threats"),
-        record.detail(),
-    )
-}
-
-fn create_changed_line(group: u64) -> ListLine {
-    let expression = get_synthetic_expression(get_changed_index(group));
-    ListLine::new_upsert(expression, ThreatType::Phishing, format!("changed record {group}"))
-}
-
-fn create_path_line(group: u64) -> ListLine {
-    let expression = get_synthetic_expression(get_changed_index(group)) + ADDED_PATH;
-    ListLine::new_upsert(expression, ThreatType::Malware, format!("added path {group}"))
-}
-
-fn create_added_line(group: u64) -> ListLine {
-    ListLine::new_upsert(format!("added-{group}.example/"), ThreatType::Unwanted, format!("added host {group}"))
 }

@@ -27,6 +27,21 @@ fn plan_replaces_its_own_placement_but_not_one_with_addresses() {
 }
 
 #[test]
+fn plan_with_stripes_trades_the_wait_for_a_full_record_for_machines_and_bytes() {
+    let [whole, striped] = [1, 4].map(|stripe_count| {
+        let arguments =
+            format!("plan --json --clients 40000000 --machine-cpus 64 --scan-rate 2 --stripes {stripe_count}");
+        run_command(&mut create_command(&arguments), b"").expect_exit_code(0).parse_lines().remove(0)
+    });
+    for field in ["machine_count", "client_bytes_per_day"] {
+        assert!(striped[field].as_f64().unwrap() < whole[field].as_f64().unwrap(), "{field}");
+    }
+    assert_eq!([&whole["decision_seconds"], &striped["decision_seconds"]], [33.0; 2]);
+    assert_eq!(whole["full_record_seconds"], json!([33.0, 33.0]));
+    assert_eq!(striped["full_record_seconds"], json!([123.0, 213.0]));
+}
+
+#[test]
 fn explain_prints_canonical_form_and_expressions() {
     let outcome = run_command(&mut create_command("explain --json HTTP://A.b.example./x/../1.html#top"), b"");
     let expressions = ["a.b.example/1.html", "a.b.example/", "b.example/1.html", "b.example/"];

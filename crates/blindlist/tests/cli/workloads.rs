@@ -242,6 +242,20 @@ fn load_verifies_many_sessions_through_updates_and_detects_another_list() {
 }
 
 #[test]
+fn load_verifies_striped_details_of_every_size_through_updates() {
+    let fixture = start_linked_cluster(200, "--profile fleet --stripes 4 --tick-ms 1000 --details mixed");
+    let load = "load --client-config c/public/client.toml --filter-source c/filters --records 2000 --clients 150 \
+                --rate 20 --listed-share 0.3 --updated-share 0.3 --duration-ms 14000";
+    let updates = "--publisher-socket c/run/publisher-0.sock --update-interval-ms 5000";
+    run_local(&fixture, &format!("{load} {updates} --details full")).expect_error("with the same --details");
+    let summary = run_for_summary(&fixture, &format!("{load} {updates} {LIMITS} --details mixed"));
+    assert_eq!((&summary["wrong_answers"], &summary["last_step"]), (&0.into(), &2.into()), "{summary}");
+    assert!(summary["listed"].as_u64() > Some(0), "{summary}");
+    let outcome = run_local(&fixture, &format!("{load} --initial-step 2 --details full"));
+    assert!(outcome.expect_exit_code(1).parse_lines()[0]["wrong_answers"].as_u64() > Some(0));
+}
+
+#[test]
 fn late_load_process_joins_adds_sessions_and_gives_its_verdict_after_sigterm() {
     let fixture = start_linked_cluster(8, "--tick-ms 1000 --slots-per-tick 9 --prefilter");
     let start_unix_ms = std::time::UNIX_EPOCH.elapsed().unwrap().as_millis() - 5000;

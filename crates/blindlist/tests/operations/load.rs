@@ -11,7 +11,7 @@ use blindlist_api::ApiError;
 use blindlist_api::agent_api::CheckStream;
 use blindlist_api::publisher_api::{PublishOptions, publish_changes};
 use blindlist_client::{CheckReport, CheckStatus};
-use blindlist_launcher::synthetic::create_synthetic_record;
+use blindlist_launcher::synthetic::DetailSizes;
 use blindlist_table::Change;
 
 use crate::harness::{TIMEOUT, wait_until};
@@ -101,7 +101,7 @@ impl Load<'_> {
             let options = PublishOptions { timeout: TIMEOUT, ..PublishOptions::default() };
             // A request that the publisher's restart interrupts may have been saved, so it is repeated until it is.
             let version = loop {
-                match publish_changes(socket, &[Change::Upsert(create_synthetic_record(index))], options) {
+                match publish_changes(socket, &[Change::Upsert(DetailSizes::Short.create_record(index))], options) {
                     Ok(report) => break report.version,
                     Err(ApiError::Unavailable { .. }) if self.is_stopped.load(Ordering::Relaxed) => return,
                     Err(ApiError::Unavailable { .. }) => std::thread::sleep(UPDATE_INTERVAL / 10),

@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Result, ensure};
 use blindlist_deploy::Placement;
 use blindlist_deploy::config::WorkerSection;
+use blindlist_launcher::synthetic::DetailSizes;
 use blindlist_launcher::{ClusterOptions, InitialList, LocalCluster};
 use blindlist_protocol::{DeploymentSpec, Profile};
 use blindlist_runtime::count_cpus;
@@ -32,6 +33,9 @@ pub struct CreationArguments {
     /// List the hosts listed-0.example to listed-(COUNT-1).example
     #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u64).range(..=MAX_RECORDS))]
     synthetic: Option<u64>,
+    /// The details of those hosts
+    #[arg(long, value_enum, default_value_t, requires = "synthetic")]
+    details: DetailSizes,
     #[command(flatten)]
     spec: SpecArguments,
     /// The first of the consecutive UDP and TCP ports [default: a free range]
@@ -111,7 +115,7 @@ impl CreationArguments {
     fn read_initial_list(&self) -> Result<(InitialList, u64)> {
         if self.list.is_empty() {
             let count = self.synthetic.unwrap_or(0);
-            return Ok((InitialList::Synthetic(count), count));
+            return Ok((InitialList::Synthetic(count, self.details), count));
         }
         let Edit { changes, metadata_changes, .. } =
             self.import.import_records(&self.list, self.max_records.unwrap_or(MAX_RECORDS), &Default::default())?;

@@ -11,7 +11,7 @@ use blindlist_api::agent_api::CheckStream;
 use blindlist_api::publisher_api::PublishOptions;
 use blindlist_client::{CheckReport, CheckResult, Match};
 use blindlist_deploy::config::WorkerSection;
-use blindlist_launcher::synthetic::{create_synthetic_record, get_synthetic_expression};
+use blindlist_launcher::synthetic::{DetailSizes, get_synthetic_expression};
 use blindlist_launcher::{ClusterOptions, InitialList, LOOPBACK_DATAGRAM_SIZE, LocalCluster};
 use blindlist_protocol::{DeploymentSpec, NodeId, Operator, Profile, Role};
 use blindlist_runtime::count_cpus;
@@ -51,8 +51,11 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
     let directory =
         tempfile::Builder::new().prefix("blindlist-demo-").tempdir().context("cannot create a temporary directory")?;
     let worker = WorkerSection { threads: None, backend: arguments.backend };
-    let options =
-        ClusterOptions { initial_list: InitialList::Synthetic(record_count), worker, ..ClusterOptions::default() };
+    let options = ClusterOptions {
+        initial_list: InitialList::Synthetic(record_count, DetailSizes::Short),
+        worker,
+        ..ClusterOptions::default()
+    };
     let mut cluster = LocalCluster::create(directory.path(), &spec, options)?;
     cluster.stop_on_drop();
     cluster.set_interrupt_flag(interrupt_flag);
@@ -109,8 +112,10 @@ struct List<'a> {
 
 impl List<'_> {
     fn publish_update(&mut self) -> Result<()> {
-        let changes =
-            [Change::Upsert(create_added_record()), Change::Delete(create_synthetic_record(REMOVED_INDEX).hash())];
+        let changes = [
+            Change::Upsert(create_added_record()),
+            Change::Delete(DetailSizes::Short.create_record(REMOVED_INDEX).hash()),
+        ];
         self.version =
             self.cluster.publish(&changes, PublishOptions { timeout: TIMEOUT, ..PublishOptions::default() })?.version;
         self.is_updated = true;
@@ -123,7 +128,10 @@ impl List<'_> {
         let create_listed_case = |index, path| {
             let expression = get_synthetic_expression(index);
             let is_listed = !(self.is_updated && index == REMOVED_INDEX);
-            (format!("https://{expression}{path}"), is_listed.then(|| (expression, create_synthetic_record(index))))
+            (
+                format!("https://{expression}{path}"),
+                is_listed.then(|| (expression, DetailSizes::Short.create_record(index))),
+            )
         };
         let added_entry = self.is_updated.then(|| (ADDED_EXPRESSION.to_owned(), create_added_record()));
         let mut cases = vec![

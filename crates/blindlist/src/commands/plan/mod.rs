@@ -36,6 +36,9 @@ pub struct Arguments {
     /// The workers, deadline and frontend redundancy
     #[arg(long, value_enum, default_value = "fleet")]
     profile: ProfileArgument,
+    /// 1, or in profile fleet 4: each slot then gives the decision and a quarter of the detail
+    #[arg(long, value_name = "N", default_value_t = 1)]
+    stripes: u8,
     /// The tick [default: the profile's]
     #[arg(long, value_name = "MS")]
     tick_ms: Option<u32>,
@@ -83,6 +86,7 @@ impl Arguments {
         let slots_per_client = self.slots_per_client.map_or(default_slots / default_clients, NonZeroU32::get);
         let mut spec =
             DeploymentSpec::with_load(profile, self.records, self.tick_ms.unwrap_or(tick_ms), 1, slots_per_client)?;
+        spec.set_stripe_count(profile, self.stripes)?;
         spec.set_worker_layout(profile, self.workers.get_layout())?;
         spec.settings.datagram_size = self.datagram_size.unwrap_or(spec.settings.datagram_size);
         spec.generation.number = self.generation.get();

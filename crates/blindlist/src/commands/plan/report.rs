@@ -54,6 +54,10 @@ pub struct Report {
     store_recovery_seconds: f64,
     /// On the links to both operators.
     client_bytes_per_day: f64,
+    /// The longest wait of a single lookup for its decision, without loss or a queue.
+    decision_seconds: f64,
+    /// The same for a record with 200 bytes of detail, and if a new version then discards all its chunks but the last.
+    full_record_seconds: [f64; 2],
     mirrors: Option<MirrorLoad>,
     spec: DeploymentSpec,
     pub placement: Placement,
@@ -71,7 +75,15 @@ impl Report {
             layout.spec.cell_count as f64 * layout.load.slots_per_second * layout.hardware.utilization
                 / layout.get_peak_utilization();
         let slots_per_cpu_second = layout.load.slots_per_second / layout.load.get_total_cpus();
+        let link_profile = layout.spec.create_link_profile();
+        let compute_wait = |slot_count: u32| {
+            let request_count = slot_count.div_ceil(link_profile.slots_per_request.into());
+            f64::from(request_count * link_profile.request_interval_ms + link_profile.deadline_ms) / 1000.0
+        };
+        let stripe_count = u32::from(link_profile.stripe_count);
         Ok(Self {
+            decision_seconds: compute_wait(1),
+            full_record_seconds: [stripe_count, 2 * stripe_count - 1].map(compute_wait),
             is_sufficient: layout.is_sufficient(),
             bottleneck: layout.find_bottleneck(),
             client_count: layout.client_count,
@@ -117,11 +129,12 @@ impl Report {
         })
     }
 
-    fn describe_capacity(&self) -> [Row; 7] {
+    fn describe_capacity(&self) -> [Row; 8] {
         let Self { client_count, slots_per_second, machine_count, machine_cpus, .. } = self;
         let Self { max_slots_per_second, max_clients_per_cpu, .. } = self;
         let max_records = self.spec.generation.max_records;
         let verdict = self.bottleneck.as_ref().map_or("sufficient".into(), |cause| format!("NOT sufficient: {cause}"));
+        let [record_wait, restarted_wait] = self.full_record_seconds;
         let threads = self.thread_loads.iter().map(|(role, load)| format!("{role} {:.0}%", 100.0 * load));
         let [peak, overhead] = [self.peak_utilization, self.overhead_share].map(|share| 100.0 * share);
         [
@@ -134,6 +147,13 @@ impl Report {
             ),
             ("sending threads", format!("{} of a CPU", Vec::from_iter(threads).join(", "))),
             ("capacity", format!("{max_slots_per_second:.0} slots/s, {max_clients_per_cpu:.1} clients per CPU")),
+            (
+                "longest wait",
+                format!(
+                    "{:.1} s for a decision, {record_wait:.1} s for a full record, {restarted_wait:.1} s across a new version",
+                    self.decision_seconds
+                ),
+            ),
             ("saturation", format!("{:.0} slots/s on all machines", self.saturation_slots_per_second)),
         ]
     }
