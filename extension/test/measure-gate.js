@@ -9,7 +9,7 @@ import { Site } from "./servers.js";
 import { Cluster, runBlindlist, waitUntil } from "./support.js";
 
 const [ROUND_COUNT, WARMUP_COUNT, LOAD_COUNT] = [3, 3, 11];
-const SERVER_DELAYS_MS = [0, 20, 50];
+const SERVER_DELAYS_MS = [0, 30];
 const [cluster, site] = [new Cluster(), new Site()];
 let loadIndex = 0;
 
@@ -29,7 +29,9 @@ async function measureLoad(browser, tabId) {
 }
 
 await cluster.start(process.argv.slice(2));
-console.log(`${cpus()[0].model}; medians of ${LOAD_COUNT} loads, in ms, at server delays of ${SERVER_DELAYS_MS} ms`);
+console.log(
+  `${cpus()[0].model}; minimum/median of ${LOAD_COUNT} loads, in ms, at server delays of ${SERVER_DELAYS_MS} ms`,
+);
 for (let round = 0; round < 2 * ROUND_COUNT; round++) {
   const browser = process.env.BROWSER_NAME === "firefox" ? new Firefox() : new Chromium();
   const hasExtension = round % 2 === 1;
@@ -38,13 +40,17 @@ for (let round = 0; round < 2 * ROUND_COUNT; round++) {
   if (hasExtension) await waitUntil("the worker runs", () => browser.findWorker());
   const tabId = await browser.openTab("http://site.test/");
   await sleep(3000);
-  const medians = [];
+  const summaries = [];
   for (site.delayMs of SERVER_DELAYS_MS) {
     const durations = [];
     while (durations.length < WARMUP_COUNT + LOAD_COUNT) durations.push(await measureLoad(browser, tabId));
-    medians.push(Math.round(durations.slice(WARMUP_COUNT).sort((a, b) => a - b)[LOAD_COUNT >> 1]));
+    const sorted = durations
+      .slice(WARMUP_COUNT)
+      .map(Math.round)
+      .sort((a, b) => a - b);
+    summaries.push(`${sorted[0]}/${sorted[LOAD_COUNT >> 1]}`);
   }
-  console.log(`${hasExtension ? "with" : "without"}: ${medians.join(", ")}; load average ${loadavg()[0]}`);
+  console.log(`${hasExtension ? "with" : "without"}: ${summaries.join(", ")}; load average ${loadavg()[0]}`);
   await browser.stopBrowser();
   runBlindlist("extension", "uninstall");
   fs.rmSync(browser.profileDirectory, { recursive: true, maxRetries: 5 });
