@@ -1,0 +1,93 @@
+# Holding requests
+
+## Problem
+
+The extension of 0.2.0 let a listed page load, and then guessed which windows and files came from it. It had 2,676 lines, 98 scenarios and 12 open bugs:
+1921 deleted a harmless file, and 1920, 2266, 1924, 827, 2265, 1043, 2264, 1862, 1626, 2024 and 208 kept something of a listed page. Each fix had added a guess.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Keep attributing | No browser API names the page behind a `blob:` or `data:` download. |
+| An ordinary extension that holds only downloads | Chromium holds a download for 15 s, and a lookup in `fleet` takes up to 33 s. This is what remains without a policy. |
+| **A blocking `webRequest` listener that returns a promise** | Firefox allows it to every extension, and Chromium to one that a policy has installed. `--allowlisted-extension-id` ignores the promise. |
+
+The extension now has about 1,000 lines, of which 730 are neither comments nor empty. The aim was 800.
+
+## Decisions
+
+- **The provisional warning has its own tab**, because a navigation of the same tab aborts the held request and loses its POST. The confirmed warning is a redirect of that request, so it cannot replace a later page.
+- **The timeout measures silence, and blocks.** One that measures a check's age and then releases the request is a bypass: a flood delays the check. The extension sends `watch_status` once a second while checks are pending, and gives up after five without any event. The cost is that a hung agent causes a warning on every page.
+- **The agent declares an outage.** `queue_full`, `timeout` and `too_many_lookups` block while it reports `protected`, since a page can cause them, and otherwise release. This replaces the guess `isContended`. Blocking them always would stop all browsing in `fleet` while the prefilter is missing.
+- **Navigations have their own connection**, because the agent stops reading from one with 1,024 unanswered checks. A check that overflows its caller's share waits for another one's result, so a page without a prefilter loads completely.
+- **The lookups of a page that was left are cancelled**, through the agent's new `cancel`. One tab could otherwise visit 64 sites and occupy every caller.
+- **A stopped worker releases its held requests** in both browsers. A second listener, on `onBeforeSendHeaders`, starts a new worker and holds documents again. Subresources have none, since it would add a second blocking event to each.
+- **New versions** are found by the agent's writer thread, which compares the version once a second on a connection that watches the status. A sink in the client would save that second, and change every embedder's callback.
+- **The installer edits the policy file that is in effect.** Neither browser merges one policy from two files, so a file of its own could disable the administrator's extensions. The CRX key is generated on each machine, so no secret is distributed.
+
+## Wrong guesses
+
+- The warning page does not run in a popup that has inherited a sandbox, so Firefox showed an empty page. If the page does not connect to the worker, a separate tab now has the warning.
+- Firefox names no source for a sandboxed page's navigation, which therefore got the user's caller. Each navigation without a source now has its own caller there, and cancels the tab's previous one.
+- Firefox reports no error for an aborted request while it is held. The next commit of the tab closes the provisional warning.
+- Chromium upgrades a link to HTTPS before the listener sees it, and "Proceed" to that URL cannot fall back to HTTP. The warning uses the URL of `onBeforeNavigate`. An upgraded redirect hop still has this fault.
+- A provisional tab cannot close itself after a crash of the extension's process. The next worker closes it.
+
+## Overhead
+
+`extension/test/measure-gate.js --prefilter` loads a page with 100 scripts from 10 hosts over HTTP/1.1. The target was at most 10% or 30 ms more, and **it is missed**.
+These are the medians of 11 loads in three alternating rounds, in ms, with a debug build of the agent. The browser, the site and the cluster had 4 vCPUs of a Zen 5 at a raised priority,
+but the machine's load average was 130 to 340. An idle machine was not measured.
+
+| Browser, server delay | Without | With |
+|---|---|---|
+| Chromium 156, 0 ms | 379, 396, 369 | 495, 479, 448 |
+| Chromium 156, 30 ms | 680, 714, 613 | 845, 845, 754 |
+| Firefox ESR 153, 0 ms | 359, 316, 348 | 787, 832, 854 |
+| Firefox ESR 153, 30 ms | 344, 381, 364 | 825, 691, 801 |
+
+An earlier round at normal priority gave 354 and 676 ms in Chromium. Two variants had one round of 9 loads each, without a server delay:
+
+| Variant, without → with | Chromium | Firefox |
+|---|---|---|
+| The listener releases each script without a check | 389 → 551 | 282 → 458 |
+| Checks and events share native messages ([patch](../experiments/batched_native_messages.patch)) | 384 → 496 | 387 → 822 |
+
+In Chromium the listener alone explains the overhead, and in Firefox about 40% of it. It exceeds the target in both, so no extension that sees every subresource meets the target on this machine.
+The guess was that the number of native messages explains the rest in Firefox, but batches gained nothing, and are not used. Their sizes were not recorded.
+
+## Tests
+
+The suites in `extension/test` are `requests`, `warnings`, `faults`, `lookups` and `unpacked`. All but the last run in both browsers, installed by `extension install` in a mount namespace, against a real agent.
+A proxy before the agent's socket delays lookups. One test also adds a verified decision and a refusal to its events.
+
+`scenarios/connectors` keeps `safe_browsing_v5_inputs`. These 98 scripts are deleted. A replacement tests the promise, and only the first row repeats each script's trigger.
+
+| Promise | Replacement | Deleted scripts |
+|---|---|---|
+| The trigger of an open bug | `requests`: "prevents bug N", each with an unlisted control; `faults` for 2024 | `blob_opener_download_is_deleted`, `blob_opener_window_gets_no_verdict`, `sandboxed_blob_window_gets_no_verdict`, `empty_frame_window_gets_no_verdict`, `late_name_document_gets_no_verdict`, `inherited_click_keeps_download`, `listed_page_image_download_is_kept`, `png_prefix_keeps_download`, `named_window_keeps_download`, `sandboxed_script_keeps_download`, `opener_frame_keeps_listed_path_download`, `nested_click_keeps_download`, `retry_after_restart_keeps_download`, `erased_download_is_kept`, `closed_incognito_window_keeps_download`, `suspected_page_runs_before_pause` |
+| Every way to a listed URL is checked | `requests`: "holds ..." | `download_in_new_tab_has_no_warning`, `listed_download_is_kept`, `plain_download_races_verdict`, `prerendered_redirect_unchecked`, `site_service_worker_hides_navigation`, `suspected_popup_not_covered`, `https_upgrade_drops_verdict`, `https_upgrade_keeps_download` |
+| A page cannot cancel its warning | `warnings`: "removes a page that takes a listed URL and ...", "goes back before the verdict" | `blob_commit_cancels_warning`, `dialog_loop_blocks_warning`, `history_back_drops_verdict`, `same_document_navigation_unchecked`, `go_back_uncovers_listed_page` |
+| "Proceed" and false matches work | `warnings`: "proceeds ...", "... a false match ..." | `https_upgrade_breaks_proceed`, `proceed_deletes_blob_download`, `false_match_pdf_is_replaced` |
+| A resumed or retried download is checked | `warnings`: "cancels a download that is resumed (retried) ..." | `resumed_download_is_kept`, `resumed_download_redirect_is_unchecked`, `resumed_download_uses_old_verdict`, `retried_download_uses_old_verdict`, `retried_redirect_uses_wrong_hops` |
+| A fault loses no check | `faults` | `browser_exit_keeps_listed_download`, `download_kept_after_second_check`, `idle_worker_ends_download_retry`, `paused_extension_keeps_download`, `worker_restart_drops_page_check` |
+| A page starves no other tab, nor itself | `lookups`, and the floods of `faults` | `sandboxed_page_starves_other_tabs`, `replace_state_replaces_unlisted_page` |
+| The content scripts do no harm | None: there is no content script | `download_reports_stall_browser`, `frame_reports_are_unbounded`, `link_wrapper_breaks_click` |
+| No harmless file is deleted, and no harmless window gets a warning | No code deletes a file or attributes a window. `requests`: bug 1921; `warnings`: "keeps a complete file ..." | `ambiguous_opener_causes_warning`, `browser_image_download_is_deleted`, `cleared_opener_download_is_deleted`, `cleared_opener_popup_replaces_document`, `cleared_timer_download_is_deleted`, `closed_popup_download_is_deleted`, `extension_popup_download_is_deleted`, `inferred_opener_window_gets_warning`, `later_opener_page_replaces_document`, `listed_page_frame_replaces_document`, `loading_window_download_is_deleted`, `named_empty_window_download_is_deleted`, `named_target_blob_download_is_deleted`, `named_target_download_is_deleted`, `replaced_file_is_deleted`, `restarted_worker_infers_wrong_opener`, `restored_page_download_is_deleted`, `reused_file_name_is_deleted`, `stale_click_download_is_deleted`, `unknown_initiator_download_is_deleted`, `unlisted_empty_document_gets_warning`, `unlisted_frame_download_is_deleted`, `unobserved_page_download_is_deleted`, `unrelated_download_is_deleted` |
+| The windows and files of a listed page get its verdict | The page never loads. `requests`: "prevents bug N" | `ambiguous_download_is_kept`, `ambiguous_opener_keeps_download`, `blob_document_keeps_download`, `blob_history_keeps_download`, `blob_history_outlasts_warning`, `blob_in_opener_outlasts_warning`, `blob_in_reachable_window_gets_no_verdict`, `blob_navigation_keeps_download`, `cleared_name_document_gets_no_verdict`, `closed_popup_blob_gets_no_verdict`, `closed_popup_document_keeps_download`, `download_in_opened_page_is_kept`, `evicted_report_keeps_download`, `former_opener_stays_candidate`, `frame_referrer_keeps_download`, `indirect_download_is_kept`, `listed_page_frame_keeps_download`, `middle_tab_disconnects_windows`, `opener_frame_keeps_download`, `own_window_keeps_download`, `sandboxed_link_keeps_download`, `sandboxed_popup_keeps_download`, `shared_frame_origin_keeps_download`, `shared_origin_document_gets_no_verdict`, `two_listed_pages_keep_download`, `written_window_hides_name`, `written_window_outlasts_warning` |
+
+These triggers have no direct replacement: a redirect that appears only when a download is resumed, a PDF as a false match, a listed URL among upgraded redirect hops, and an outage of the agent that outlasts the worker's idle time.
+The triggers of 1626, 1862 and 2024 need a download that no longer starts, so their tests assert that. Two promises end: a retry after only its first hop was listed saves the file, and a file that completes while the agent is not running stays.
+
+`extension/test/extension.test.js` is deleted too:
+
+| Its tests | Replacement |
+|---|---|
+| Links, redirects, "Go back", "Proceed", submissions, text rendering, long URLs, access by pages, history | `requests` and `warnings`. The long URL has 1 MB instead of 2 MiB, which Firefox does not open. |
+| A missing agent, refusals, the popup, the notification, the cache, the short queue | `faults`, `lookups`, `warnings`. A listed URL that a page takes and leaves within one check is no longer found, since no request has it. |
+| False matches, refused confirmations, pages that resist the warning, service workers | `warnings`, `faults`, `requests` |
+| The limit on the size of pages' checks | Two connections replace that limit. `faults` floods with URLs of 1 MB. |
+| Pausing pages and workers, deleting and attributing downloads, a page that reloads itself | None: the mechanism is gone, and the page does not load. |
+
+The unit tests of `download_file.rs` are deleted with that file. `measure.js` no longer times the extension.
