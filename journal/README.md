@@ -19,6 +19,7 @@ One file for each key decision: the problem, the options with their numbers, wha
 - [Batch size against wait](batch-size.md)
 - [One or two frontends per client](frontends-per-client.md)
 - [Two, four or eight records per row](records-per-row.md)
+- [Striped slots](striped-slots.md)
 
 ## Scan
 
@@ -44,6 +45,9 @@ One file for each key decision: the problem, the options with their numbers, wha
 - [Stating a feed's columns instead of guessing them](feed-tables.md)
 - [Where the state of the feeds lives](feed-state.md)
 - [One guard for the list, and one version for all waiting changes](list-guard.md)
+- [Declared columns, exact entries and STIX](declared-columns.md)
+- [Declared files, and the text of entries](declared-files-and-entry-text.md)
+- [Exceptions, and the threat type in the prefilter](exceptions-and-threat-types.md)
 - [URLs as Chromium reads them, and text that is not a URL](url-parsing.md)
 
 ## Links and the lookup path
@@ -70,6 +74,9 @@ One file for each key decision: the problem, the options with their numbers, wha
 - [A memory-mapped prefilter, and downloads in the library](client-state-directory.md)
 - [Immutable prefilter files behind a signed pointer](prefilter-downloads.md)
 - [A client without polling, on any system and network](client-portability.md)
+- [One connection in the client; the Safe Browsing port; several uplinks](client-connection.md)
+- [A planner and a backoff for each file; published directories](download-planner.md)
+- [Reading the prefilter without blocking a check](prefilter-reads.md)
 
 ## Versions
 
@@ -79,6 +86,10 @@ One file for each key decision: the problem, the options with their numbers, wha
 - [More versions, and fewer waits after a restart](versions-window.md)
 - [Storing and moving the history](versions-history.md)
 - [A worker's table through versions, restarts and bit flips](worker-table.md)
+- [The formats of 0.3.0](formats-0.3.0.md)
+- [Resizing a running deployment](resize.md)
+- [One deployment, and the upgrade to 0.3.0](one-deployment.md)
+- [A restore is declared](versions-declared-restores.md)
 
 ## Tools
 
@@ -86,12 +97,15 @@ One file for each key decision: the problem, the options with their numbers, wha
 - [Safe Browsing callers, timeouts and threat types](safe-browsing-callers.md)
 - [The protection state, silent operators and the mode without links](protection-state.md)
 - [The extension's transport and its warning page](browser-extension.md)
+- [Holding each request until its verdict](holding-requests.md)
+- [The Safe Browsing API and real clients](safe-browsing-clients.md)
 - [Moving an agent to a second generation](operations-generations.md)
 - [One site directory per party, and a manual that is its own test](operations-sites.md)
 - [From a plan to a running deployment, and the rehearsal of the runbook](operations-deployment.md)
 - [Sizing profile `small`, and pacing `check`](small-profile-sizing.md)
 - [Planning a pool, and moving to it](pool-planning.md)
 - [Renewal, revocation and root rotation](key-lifecycle.md)
+- [Revocation by key serial](key-serials.md)
 - [When a node is safe to stop](rolling-restart.md)
 - [One alert for each fault](alerts.md)
 - [Removing a false positive](false-positive-removal.md)

@@ -94,8 +94,8 @@ check_planted_bug dummy-in-one-subtable blindlist-client/src/slots.rs \
     'randomness.dummy_subtable & 1' 'randomness.dummy_subtable >> 3 & randomness.dummy_subtable & 1' \
     located_keys_distinguish 'dummies prefer one sub-table'
 check_planted_bug key-shows-subtable blindlist-client/src/slots.rs \
-    'let row_count = format.geometry.row_count();' \
-    'let (row_count, mut seeds) = (format.geometry.row_count(), seeds.to_vec());
+    'let row_count = geometry.row_count();' \
+    'let (row_count, mut seeds) = (geometry.row_count(), seeds.to_vec());
      seeds[0][0][5] = seeds[0][0][5] & !1 | self.target.subtable;
      let seeds = &seeds[..];' \
     located_keys_distinguish 'follows label'
