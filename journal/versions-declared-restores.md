@@ -61,6 +61,7 @@ In `tests/versions`, every restore now has a certificate, and nodes refill where
 | Before | Now |
 |---|---|
 | `repeated_restores_*`, `stores_that_signed_a_lost_version_*`, `restore_continues_without_one_store_*`, `seed_file_or_empty_disk_refills_*` | Ported. The last also has seed files of the lost and of the new history |
+| `cli`: `workers_frontends_and_the_agent_follow_stores_*` | Ported: `cluster restore` replaces the copying of the seed file |
 | `numbers_jump_after_a_restart_*`, `clocks_of_one_operator_decide_no_jump_*`, the unit tests of `version_number.rs` | No jump and no clock exist: `numbers_stay_consecutive_*`, and `repeated_restores_*` with every clock wrong |
 | `first_seed_file_counts_from_1_*`, `known_issue_104_*`, `second_generation_starts_above_*` | No marker exists: `first_seed_file_starts_a_deployment_and_is_the_base_of_its_restores`, for generations 1 and 2 |
 | `node_with_an_abandoned_history_exits_*`, `abandoned_disk_from_before_pruned_jumps_*`, `known_issue_101_*` | `node_with_an_abandoned_history_keeps_its_files_*`, while no store vouches. Undeclared: `disk_with_lost_versions_stops_publication_*`, which also replaces `abandoned_history_that_shares_its_numbers_*` |

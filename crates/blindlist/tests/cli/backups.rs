@@ -90,7 +90,7 @@ fn restored_stores_refuse_without_the_publisher_and_heal_with_it() {
     }
 }
 
-/// The publisher's disk is lost too, so version numbers are used again while the other processes hold the lost versions.
+/// The publisher's disk is lost too, and the other processes keep running with the lost versions.
 #[test]
 fn workers_frontends_and_the_agent_follow_stores_that_restart_from_an_older_seed_file() {
     let fixture = Fixture::start_cluster("--synthetic 100 --prefilter");
@@ -99,11 +99,8 @@ fn workers_frontends_and_the_agent_follow_stores_that_restart_from_an_older_seed
     for (round, lost_count) in [1, 4].into_iter().enumerate() {
         (0..lost_count).for_each(|index| add_host(&fixture, &format!("lost-{index}.example")));
         let names = [list_processes(&cluster, &[Role::Store]), vec![cluster.find_publisher()]].concat();
-        for &name in &names {
-            cluster.wipe_process(name).unwrap();
-            std::fs::create_dir_all(cluster.get_data_directory(name)).unwrap();
-            std::fs::copy(fixture.root.path().join("seed"), cluster.get_data_directory(name).join("seed")).unwrap();
-        }
+        names.iter().for_each(|&name| cluster.wipe_process(name).unwrap());
+        fixture.run("cluster restore --seed seed").expect_exit_code(0);
         start_processes(&fixture, &names);
         wait_until("the restored list is served", || {
             fixture.check_urls("listed-7.example lost-0.example") == ["listed", "not_listed"]
