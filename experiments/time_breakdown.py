@@ -1,152 +1,198 @@
 #!/usr/bin/env python3
 """Shows where the time goes when profile `fleet` serves the full list on one machine. See journal/time-breakdown.md.
 
-Usage: experiments/time_breakdown.py BINARY [--records N] [--stripes N] [--load-percent N]
-
-Each operator has a pool of two workers, which together get 7/16 of the CPUs. The load is a share of their rate in
-`bench scan`. At 16M records a run takes four minutes and 60 GB of memory.
+Runs the ramp of capacity.py, with the same options. Prints the threads' times in the best step that passed and in the
+step after it, the checks' waits up to the best step, and the rollout of the first new version.
 """
 
 import argparse
 import collections
+import contextlib
+import itertools
 import json
+import math
 import os
 import re
-import subprocess
-import tempfile
+import statistics
 import time
 import tomllib
 import urllib.request
+from dataclasses import dataclass
 from pathlib import Path
-from typing import Any
 
-TICK_SECONDS, RUN_SECONDS, UPDATE_SECONDS, WORKER_COUNT = 10, 70, 25, 2
+from capacity import (
+    SAMPLE_SECONDS,
+    TICK_SECONDS,
+    Json,
+    Ramp,
+    Step,
+    parse_options,
+    print_capacity,
+    run_program,
+    run_ramp,
+)
+
 REPLY_TIMEOUT_SECONDS = 2.4
-Json = dict[str, Any]
-ThreadTimes = dict[tuple[str, str], collections.Counter[str]]
+ROLLOUT_SHARES = (0.5, 0.9, 1)
+CPU_STATES = ("user", "user", "kernel", "idle", "iowait", "kernel", "kernel", "steal")
+Counters = dict[str, dict[str, float]]
 
 
-def run_program(binary: str, *arguments: object) -> str:
-    return subprocess.run([binary, *map(str, arguments)], stdout=subprocess.PIPE, text=True, check=True).stdout
+@dataclass
+class Snapshot:
+    """Cumulative counters at `time`."""
+
+    time: float
+    # By role and thread name: the seconds in user mode, in the kernel and in the run queue.
+    threads: Counters
+    # The seconds in each of CPU_STATES, and the nodes' `written_mb`.
+    machine: dict[str, float]
+    # The frontends' slots by the tenth of REPLY_TIMEOUT_SECONDS in which they became decodable.
+    decodable_counts: list[int]
 
 
-def fetch_status(address: str) -> Json:
-    with urllib.request.urlopen(f"http://{address}/status", timeout=5) as response:
-        return json.load(response)
+def fetch_status(node: Json) -> Json:
+    with urllib.request.urlopen(f"http://{node['management_address']}/status", timeout=10) as response:
+        return dict(json.load(response))
 
 
-def read_thread_times(roles_by_pid: dict[int, str]) -> ThreadTimes:
-    """Returns, by role and thread name, the seconds in user mode, in the kernel and in the run queue."""
-    times: ThreadTimes = collections.defaultdict(collections.Counter)
+def read_field(path: str, name: str) -> int:
+    return int(re.findall(rf"^{name}:\s+(\d+)", Path(path).read_text(), re.MULTILINE)[0])
+
+
+def convert_ticks(ticks: str) -> float:
+    return int(ticks) / os.sysconf("SC_CLK_TCK")
+
+
+def read_thread_times(roles_by_pid: dict[int, str]) -> Counters:
+    times: Counters = collections.defaultdict(lambda: collections.defaultdict(float))
     for pid, role in roles_by_pid.items():
-        for task in Path(f"/proc/{pid}/task").iterdir():
-            try:
-                (name, fields), queue_ns = (
-                    (task / "stat").read_text().split("(", 1)[1].rsplit(")", 1),
-                    (task / "schedstat").read_text().split()[1],
-                )
-            except OSError:
-                continue
-            user, kernel = (int(ticks) / os.sysconf("SC_CLK_TCK") for ticks in fields.split()[11:13])
-            name = "link" if task.name == str(pid) else re.sub(r"-?\d+$", "", name)
-            times[role, name].update(user=user, kernel=kernel, queue=int(queue_ns) / 1e9, count=1)
-        written_bytes = int(re.findall(r"^write_bytes: (\d+)", Path(f"/proc/{pid}/io").read_text(), re.MULTILINE)[0])
-        times[role, "link"].update(written_mb=written_bytes / 1e6)
+        for task in Path(f"/proc/{pid}/task").glob("*"):
+            # A thread may end between the listing and the reads.
+            with contextlib.suppress(OSError):
+                name, fields = (task / "stat").read_text().split("(", 1)[1].rsplit(")", 1)
+                queue_ns = int((task / "schedstat").read_text().split()[1])
+                totals = times[f"{role} {'main' if task.name == str(pid) else re.sub(r'-?[0-9]+$', '', name)}"]
+                totals["user"] += convert_ticks(fields.split()[11])
+                totals["kernel"] += convert_ticks(fields.split()[12])
+                totals["queue"] += queue_ns / 1e9
+                totals["count"] += 1
     return times
 
 
-def format_quantiles(values: list[float]) -> str:
-    ordered = sorted(values)
-    return "/".join(f"{ordered[min(len(ordered) - 1, int(share * len(ordered)))]:.1f}" for share in (0.5, 0.9, 1))
+class Observer:
+    """Takes a snapshot at each sample of the ramp, and notes when each node first reports each version."""
 
+    def __init__(self, options: argparse.Namespace) -> None:
+        self.options = options
+        self.nodes: list[Json] = []
+        self.roles_by_pid: dict[int, str] = {}
+        self.snapshots: list[Snapshot] = []
+        self.arrivals: dict[int, dict[str, float]] = collections.defaultdict(dict)
+        self.peak_memory_kb = 0
 
-def print_thread_times(before: ThreadTimes, after: ThreadTimes, seconds: float) -> None:
-    print("threads: vCPUs in user mode, in the kernel, in the run queue; MB/s written")
-    for key, totals in sorted(after.items()):
-        user, kernel, queue, written = (
-            (totals[field] - before[key][field]) / seconds for field in ("user", "kernel", "queue", "written_mb")
+    def observe_ramp(self, ramp: Ramp) -> None:
+        if not self.nodes:
+            self.nodes = tomllib.loads((ramp.directory / "cluster.toml").read_text())["processes"]
+            status = json.loads(
+                run_program(self.options.binary, "cluster", "status", "--dir", ramp.directory, "--json")
+            )
+            self.roles_by_pid = {node["pid"]: node["role"] for node in status["nodes"]}
+        if not ramp.samples:
+            return
+        if len(self.snapshots) < len(ramp.samples):
+            self.snapshots += [self.take_snapshot(ramp.load_pid)] * (len(ramp.samples) - len(self.snapshots))
+            memory_kb = read_field("/proc/meminfo", "MemTotal") - read_field("/proc/meminfo", "MemAvailable")
+            self.peak_memory_kb = max(self.peak_memory_kb, memory_kb)
+        if len(self.arrivals) < 2 or len(self.arrivals[sorted(self.arrivals)[1]]) < len(self.nodes):
+            for node in self.nodes:
+                if version := fetch_status(node)["version"]:
+                    self.arrivals[version].setdefault(node["name"], time.monotonic())
+
+    def take_snapshot(self, load_pid: int) -> Snapshot:
+        now, threads = time.monotonic(), read_thread_times(self.roles_by_pid | {load_pid: "load"})
+        machine: dict[str, float] = collections.defaultdict(float)
+        for state, ticks in zip(CPU_STATES, Path("/proc/stat").read_text().split()[1:], strict=False):
+            machine[state] += convert_ticks(ticks)
+        machine["written_mb"] = sum(read_field(f"/proc/{pid}/io", "write_bytes") for pid in self.roles_by_pid) / 1e6
+        frontends = (fetch_status(node) for node in self.nodes if "frontend" in node["name"])
+        histograms = (reversed(status["details"]["deadline_margin"]["counts"]) for status in frontends)
+        return Snapshot(now, threads, machine, [sum(counts) for counts in zip(*histograms, strict=True)])
+
+    def print_step(self, step: Step) -> None:
+        end = (step.index + 1) * int(self.options.step_seconds / SAMPLE_SECONDS) - 1
+        before, after = self.snapshots[end - len(step.samples)], self.snapshots[end]
+        seconds = after.time - before.time
+        states = (f"{key} {(value - before.machine[key]) / seconds:.1f}" for key, value in after.machine.items())
+        print(f"step {step.index}, per second: {' '.join(states)}")
+        for name, totals in sorted(after.threads.items()):
+            rates = [(totals[key] - before.threads[name][key]) / seconds for key in ("user", "kernel", "queue")]
+            if sum(rates[:2]) >= 0.08:
+                print(f" {name} x{totals['count']:.0f} {' '.join(f'{rate:.2f}' for rate in rates)}")
+        counts = [
+            count - earlier for count, earlier in zip(after.decodable_counts, before.decodable_counts, strict=True)
+        ]
+        cumulative = list(itertools.accumulate(counts))
+        bucket_counts = (1 + sum(count < share * cumulative[-1] for count in cumulative) for share in (0.5, 0.9, 0.99))
+        bounds = "/".join(f"{count * REPLY_TIMEOUT_SECONDS / len(counts):.2f}" for count in bucket_counts)
+        missed = "/".join(str(step.count_slots(outcome)) for outcome in ("late", "refused", "lost"))
+        drop_count = sum(sample["socket_drops"] for sample in step.samples)
+        lateness_ms = max(sample["max_link_lateness_ms"] for sample in step.samples)
+        print(
+            f" decodable p50/90/99 {bounds} s; late/refused/lost {missed}; load drops {drop_count}, lag {lateness_ms:.0f} ms"
         )
-        if user + kernel >= 0.03 or written >= 0.1:
-            print(f" {' '.join(key)} x{totals['count']}: {user:.2f} {kernel:.2f} {queue:.2f}; {written:.1f}")
 
-
-def print_rollouts(arrivals: dict[tuple[int, str], float], nodes: Json, adoption_ms: Json) -> None:
-    print("seconds from a version's first holder to 50%/90%/all:")
-    for version in sorted(map(int, adoption_ms))[:1]:
-        times = {name: seen for (number, name), seen in arrivals.items() if number == version}
-        delays = {
-            role: [seen - min(times.values()) for name, seen in times.items() if role in name]
-            for role in ("store", "worker", "frontend")
-        }
-        phases = ", ".join(f"{role} {format_quantiles(values)}" for role, values in delays.items() if values)
+    def print_rollout(self, ramp: Ramp) -> None:
+        """Prints the seconds from the first holder of the first new version to each of ROLLOUT_SHARES."""
+        if len(self.arrivals) < 2:
+            return
+        version = sorted(self.arrivals)[1]
+        times = self.arrivals[version]
+        start, phases = min(times.values()), []
+        for role in ("store", "worker", "frontend"):
+            if delays := sorted(seen - start for name, seen in times.items() if role in name):
+                quantiles = (delays[math.ceil(share * len(delays)) - 1] for share in ROLLOUT_SHARES)
+                phases.append(f"{role} {'/'.join(f'{delay:.1f}' for delay in quantiles)}")
+        adoption: dict[float, str] = {}
+        for sample, snapshot in zip(ramp.samples, self.snapshots, strict=True):
+            counts = {int(number): count for number, count in sample["clients_by_version"].items()}
+            new_count = sum(count for number, count in counts.items() if number >= version)
+            for share in (0.5, 0.9, 0.99, 1):
+                if new_count >= max(1, share * sum(counts.values())):
+                    adoption.setdefault(share, f"{share:.0%} {snapshot.time - start:.0f}")
         last = max(times, key=times.__getitem__)
-        print(f" {phases}, 99% of clients {adoption_ms[str(version)]} ms; {len(times)}/{len(nodes)} seen, last {last}")
+        print(
+            f"rollout: {', '.join(phases)}; {len(times)}/{len(self.nodes)}, last {last}; clients {', '.join(adoption.values())}"
+        )
 
 
-def measure_load(binary: str, directory: Path, record_count: int, session_count: int) -> None:
-    nodes = {node["name"]: node for node in tomllib.loads((directory / "cluster.toml").read_text())["processes"]}
-    status = json.loads(run_program(binary, "cluster", "status", "--dir", directory, "--json"))
-    series = directory / "series.jsonl"
-    options = (
-        f"load --client-config {directory}/public/client.toml --filter-source {directory}/filters "
-        f"--publisher-socket {directory}/run/publisher-0.sock --update-interval-ms {UPDATE_SECONDS * 1000} "
-        f"--changes-per-update 300 --records {record_count} --clients {session_count} --admission-rate 5000 "
-        "--rate 2000 --listed-share 0.01 --updated-share 0.002 --link-threads 4 --submit-threads 1 "
-        f"--duration-ms {RUN_SECONDS * 1000} --series {series}"
+def print_waits(samples: list[Json]) -> None:
+    """Prints the median of the samples' medians, and the highest of their 99th percentiles, which bounds the overall one."""
+    waits = []
+    for name in ("wait", "suspected_wait", "record_wait"):
+        if values := [sample[f"{name}_ms"] for sample in samples if sample[f"{name}_ms"]]:
+            median = statistics.median(value["p50"] for value in values)
+            waits.append(f"{name} {median:.2f}/{max(value['p99'] for value in values):.1f}")
+    refusals = sum((collections.Counter(sample["refusals"]) for sample in samples), collections.Counter[str]())
+    check_count, suspected_count = (sum(sample[key] for sample in samples) for key in ("lookups", "suspected"))
+    print(
+        f"p50/p99 ms: {', '.join(waits)}; {check_count} checks, {suspected_count} suspected, refused {dict(refusals)}"
     )
-    load = subprocess.Popen([binary, *options.split()], stdout=subprocess.PIPE, stderr=subprocess.DEVNULL, text=True)
-    roles_by_pid = {node["pid"]: node["role"] for node in status["nodes"]} | {load.pid: "load"}
-    while load.poll() is None and not (series.exists() and series.stat().st_size):
-        time.sleep(0.2)
-    frontends = [node["management_address"] for name, node in nodes.items() if "frontend" in name]
-
-    def read_margins() -> list[int]:
-        histograms = [fetch_status(address)["details"]["deadline_margin"]["counts"] for address in frontends]
-        return [sum(counts) for counts in zip(*histograms, strict=True)]
-
-    start, before, margins_before = time.monotonic(), read_thread_times(roles_by_pid), read_margins()
-    arrivals: dict[tuple[int, str], float] = {}
-    while time.monotonic() < start + RUN_SECONDS - 5:
-        for name, node in nodes.items():
-            arrivals.setdefault((fetch_status(node["management_address"])["version"], name), time.monotonic())
-        time.sleep(0.1)
-    seconds, after = time.monotonic() - start, read_thread_times(roles_by_pid)
-    margins = [count - earlier for count, earlier in zip(read_margins(), margins_before, strict=True)]
-    summary = json.loads(load.communicate()[0])
-    print_thread_times(before, after, seconds)
-    print_rollouts(arrivals, nodes, summary["adoption_ms"])
-    shares = " ".join(f"{count / sum(margins):.3f}" for count in reversed(margins))
-    print(f"share of slots decodable in each {REPLY_TIMEOUT_SECONDS / 10:.2f} s: {shares}")
-    print({key: value for key, value in summary.items() if re.search("^(wait|listed_wait|record_wait|wrong|refused|harmless_refused|bytes_per)", key)})
-    print(summary["slots"])
 
 
 def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
-    parser.add_argument("binary")
-    parser.add_argument("--records", type=int, default=16_000_000)
-    parser.add_argument("--stripes", type=int)
-    parser.add_argument("--load-percent", type=int, default=85)
-    options = parser.parse_args()
-    binary, layout = options.binary, ["--stripes", options.stripes] if options.stripes else []
-    thread_count = max(1, len(os.sched_getaffinity(0)) * 7 // 16 // WORKER_COUNT)
-    bench = f"bench scan --records {options.records} --batch 12288 --changes 0 --json".split()
-    report = json.loads(run_program(binary, *bench, "--threads", 2 * WORKER_COUNT * thread_count, *layout))
-    scan_rate = report["slots_per_second"] / 2
-    session_count, record_count = int(scan_rate * TICK_SECONDS * options.load_percent / 100), options.records - 1000
-    with tempfile.TemporaryDirectory() as scratch:
-        directory = Path(scratch, "cluster")
-        cluster = (
-            f"cluster up --dir {directory} --profile fleet --no-agent --synthetic {record_count} "
-            f"--max-records {options.records} --tick-ms {TICK_SECONDS * 1000} --clients {session_count + 1000} "
-            f"--pool-workers {WORKER_COUNT} --parity-shards 0 --worker-threads {thread_count}"
-        )
-        try:
-            run_program(binary, *cluster.split(), *layout)
-            print(f"{report['backend']}: {scan_rate:.0f} slots/s for each operator; {session_count} sessions")
-            measure_load(binary, directory, record_count, session_count)
-        finally:
-            run_program(binary, "cluster", "down", "--dir", directory)
+    options = parse_options(__doc__)
+    observer = Observer(options)
+    ramp = run_ramp(options, observer.observe_ramp)
+    best_index = (ramp.find_best_step() or ramp.steps[0]).index
+    print(f"{observer.peak_memory_kb * 1024 / 1e9:.0f} GB; threads: vCPUs in user mode, kernel, run queue")
+    for step in ramp.steps[best_index : best_index + 2]:
+        observer.print_step(step)
+    observer.print_rollout(ramp)
+    # In the first ticks, only the checks with short waits have ended.
+    end = int((best_index + 1) * options.step_seconds / SAMPLE_SECONDS)
+    print_waits(ramp.samples[min(end // 2, int(4 * TICK_SECONDS / SAMPLE_SECONDS)) : end])
+    print_capacity(ramp)
 
 
 if __name__ == "__main__":
