@@ -55,7 +55,22 @@ Each audit event has its own key, so a version replicates only that. A feed's UR
 
 ## Measurements
 
-MEASUREMENTS
+AMD EPYC, family 26, 4 shared vCPUs at a load average of 100 to 450, dev profile. The times are upper bounds; the sizes do not depend on the load.
+
+At 16 million entries of one feed (the example `measure_sources`, five rounds in two runs), `search` took 0.21 to 1.13 s in the publisher, and `allow` with its search 0.38 to 1.47 s, without the time to save its version.
+The state has 1,045 MB instead of 608, and the first import replicates 565 MB of it instead of 608. Planning that import took 32 and 34 s.
+
+300,000 additions of 45-byte URLs with 20-byte details to 100,000 records, profile `fleet` with a 5 s tick, alternately with the release build of 384b76a:
+
+| | 384b76a | Now |
+|---|---|---|
+| `publish --update`: delta file | 32.7 MB | 35.0 MB (1.07 times) |
+| Its time | 23.6, 18.1, 21.5 s | 21.8, 18.0, 17.9 s |
+| A new feed: delta file | 33.9 MB | 40.7 MB (1.20 times) |
+| Its time, by `feeds accept`, 6 s after the publication | 42.4, 52.0, 32.4 s | 40.1, 84.9, 26.7 s |
+
+The feed's times vary with the load (343 in the worst run), and show no ratio. Nothing was timed end to end at 16 million entries. Each further byte of a URL is one more byte of the delta, so a feed
+whose URLs average over about 50 bytes exceeds 1.25 times the bytes. So does a replacing `publish` of domains, which had no state: about 91 bytes an entry instead of 54, by calculation. Compressing delta files would remove most of that, and was not tried.
 
 ## Deleted and changed tests
 
