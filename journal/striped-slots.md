@@ -42,9 +42,16 @@ Calculated from the link shapes at 16M records, with IPv4 and UDP headers. No ca
 | One stripe | 11,224 | 32.3 | 31.5 |
 | Four stripes | 8,280 | 23.8 | 23 |
 
-Both targets need about 74 bytes less on each of the four links. The unused room of a status, about 50 bytes, is not free: the lane fills it, and the time in which a version
-reaches the clients depends on that. The candidates that cost the lane nothing are a datagram counter of 4 bytes (12 a link), shorter chunk headers (now 42 a link),
-and sequence numbers of 1 byte in the slot and fragment headers (9 a link). None has been tried.
+Both targets need about 74 bytes less on each of the four links. The unused room of a status is not free: the lane fills it. In `lookup_path/updates.rs`, the last of 8 clients uses
+a delta of 2.4 KB after 115 s with stripes, in three updates of three, and the limit is 125 s. So the lane must keep its rate. These estimates leave it unchanged; none has been built:
+
+| Change | Bytes on each link |
+|---|---|
+| A status that only confirms the client's ticket, unless it renews it | 26 |
+| Request fields bounded by their real ranges: ticket, version and object name | 20 |
+| Datagram counters of 4 bytes | 12 |
+| Variable-length sizes and offsets in chunk headers | 12 |
+| Receipts that do not repeat the version | 11 |
 
 ## Open
 

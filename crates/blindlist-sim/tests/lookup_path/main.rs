@@ -32,7 +32,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use blindlist_client::{ClientNode, ClientOptions, Refusal, SlotCounters};
-use blindlist_protocol::{Operator, Profile, Role};
+use blindlist_protocol::{Generation, Operator, Profile, Role};
 use blindlist_runtime::simulation::{Crash, NetworkConditions};
 use blindlist_runtime::{InlineExecutor, Node, Now, SeededRandom, SocketIndex, Transmit};
 use cluster::{Cluster, SECOND, create_spec};
@@ -49,7 +49,14 @@ fn start_reference(client_count: u32, seed: u64) -> Cluster {
 
 /// Returns a cluster with a 30 s tick whose clients hold the prefilter.
 fn start_fleet(client_count: u32, seed: u64) -> Cluster {
+    start_fleet_with_stripes(client_count, 1, seed)
+}
+
+fn start_fleet_with_stripes(client_count: u32, stripe_count: u8, seed: u64) -> Cluster {
     let mut spec = create_spec(Profile::Fleet, 30_000, client_count, 1);
+    if stripe_count > 1 {
+        spec.generation.suite = Generation::STRIPED_SUITE;
+    }
     (spec.settings.control_interval_ms, spec.settings.worker_lane_bytes) = (200, 30_000);
     let mut cluster = Cluster::start(&spec, seed);
     cluster.add_clients(client_count as usize);

@@ -30,7 +30,7 @@ pub struct History {
     pub versions: Vec<Version>,
     /// The epoch of the next version.
     pub epoch: u64,
-    /// If set, the next version has format 2 and this serial. Its number stays consecutive.
+    /// If set, the next version has format 2, as with stripes, and this serial. Its number stays consecutive.
     pub history_serial: Option<u32>,
     /// The issue time of the next version.
     pub issue_time: u64,
@@ -53,8 +53,9 @@ impl History {
             is_typed: true,
         });
         let parent = self.versions.last();
-        let mut table =
-            parent.map_or_else(|| Table::new(trust.initial_geometry(), [0; 32]), |parent| parent.table.clone());
+        let stripe_count = trust.link_profile().stripe_count;
+        let create_table = || Table::new(trust.initial_geometry(), [0; 32]).with_stripes(stripe_count);
+        let mut table = parent.map_or_else(create_table, |parent| parent.table.clone());
         let (delta, diff, mut filter, mut filter_delta) = apply_changes(format, &mut table, changes, &self.seed);
         if let Some(filter_table) = &mut self.filter_table {
             (_, _, filter, filter_delta) =
@@ -62,8 +63,13 @@ impl History {
         }
         let manifest = Manifest {
             deployment: trust.deployment_id(),
-            extension: (self.history_serial)
-                .map(|history_serial| ManifestExtension { history_serial, ..ManifestExtension::new(table.geometry()) }),
+            extension: self.history_serial.or((stripe_count > 1).then_some(0)).map(|history_serial| {
+                ManifestExtension {
+                    history_serial,
+                    layout: TableLayout { geometry: table.geometry(), stripe_count },
+                    stripe_roots: table.list_stripe_roots().into_iter().map(|roots| roots.map(ByteArray)).collect(),
+                }
+            }),
             number: self.versions.len() as u64 + 1,
             epoch: self.epoch,
             parent: parent.map(|parent| parent.id).unwrap_or_default(),

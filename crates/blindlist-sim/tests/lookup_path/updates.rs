@@ -13,7 +13,7 @@ use blindlist_url::hash_expression;
 
 use crate::cluster::{Cluster, HOSTS_PER_VERSION, SECOND, create_record};
 use crate::mirror::{TestMirror, run_loader};
-use crate::start_fleet;
+use crate::start_fleet_with_stripes;
 
 const CLIENT_COUNT: usize = 8;
 /// The speed of static downloads: 1 Mbit/s.
@@ -33,7 +33,11 @@ struct Fleet {
 
 impl Fleet {
     fn start(max_records: u64, seed: u64) -> Self {
-        let mut cluster = start_fleet(CLIENT_COUNT as u32, seed);
+        Self::start_with_stripes(max_records, 1, seed)
+    }
+
+    fn start_with_stripes(max_records: u64, stripe_count: u8, seed: u64) -> Self {
+        let mut cluster = start_fleet_with_stripes(CLIENT_COUNT as u32, stripe_count, seed);
         let records = (0..HOSTS_PER_VERSION).map(create_record);
         let table = Table::build(Geometry::new(max_records).unwrap(), [0; 32], records).unwrap();
         cluster.history.borrow_mut().filter_table = Some(table);
@@ -99,6 +103,17 @@ fn update_of_any_size_reaches_clients_within_five_minutes() {
         assert!(seconds.is_some(), "change_count={change_count} took over 300 s");
         assert!(change_count > 500 || seconds <= Some(125), "a delta of 2.3 KB took {seconds:?} s");
         assert_eq!(fleet.download_size == 0, uses_lane, "change_count={change_count}");
+    }
+}
+
+#[test]
+fn usual_update_reaches_clients_within_125_s_despite_the_larger_manifests_of_stripes() {
+    let mut fleet = Fleet::start_with_stripes(400_000, 4, 20);
+    for _ in 0..3 {
+        fleet.publish_additions(500);
+        let seconds = (1..=300).filter(|_| !fleet.run_one_second()).count() + 1;
+        println!("500 changes: {seconds} s");
+        assert!(seconds <= 125 && fleet.download_size == 0, "a delta of 2.4 KB took {seconds} s");
     }
 }
 
