@@ -117,7 +117,7 @@ impl Maintenance {
             while self.rebase_time <= now {
                 self.rebase_time += REBASE_INTERVAL;
             }
-            self.rebase_targets = select_rebase_targets(held);
+            self.rebase_targets = select_rebase_targets(held, newest.map_or(0, |newest| newest.id.number));
         }
         if let Some(id) = self.rebase_targets.pop() {
             self.task = held.iter().find(|version| version.id == id).map(|version| self.spawn_rebase(version));
@@ -225,10 +225,11 @@ pub(super) fn list_tables(versions: &[Arc<VersionSlices>]) -> Vec<Arc<Table>> {
 
 /// Returns for each table the version that the most keys have used lately, or else the newest.
 ///
-/// A base that is held never moves back, since clients do not.
-fn select_rebase_targets(held: &[Arc<VersionSlices>]) -> Vec<VersionId> {
+/// A base that is held never moves back, since clients do not. None is above `saved_number`: the files follow the base,
+/// and after a restart the worker reports their version to the stores as saved.
+fn select_rebase_targets(held: &[Arc<VersionSlices>], saved_number: u64) -> Vec<VersionId> {
     let select_target = |table: Arc<Table>| {
-        let versions = held.iter().filter(|version| version.has_table(&table));
+        let versions = held.iter().filter(|version| version.has_table(&table) && version.id.number <= saved_number);
         let (_, target) =
             versions.map(|version| (version.take_scanned_key_count() / KEY_COUNT_UNIT, version.id)).max()?;
         let base = table.get_base().id;
