@@ -1,6 +1,6 @@
 //! Publications by a person or a program, as opposed to those of the feed directory.
 
-use std::collections::HashSet;
+use std::collections::{BTreeSet, HashSet};
 
 use blindlist_table::{Change, write_metadata_entry};
 use blindlist_url::hash_expression;
@@ -121,6 +121,8 @@ impl Sources<'_> {
         if is_replacement {
             add_deletes(&mut entries, self.list_hashes());
             catalog.has_replacement = true;
+        } else {
+            add_deletes(&mut entries, self.list_published_hashes(&exceptions)?);
         }
         self.guard_publication(&entries, &blocked_hashes, options)?;
         let has_feeds = options.has_feed_directory || !catalog.feeds.is_empty();
@@ -149,6 +151,18 @@ impl Sources<'_> {
         omissions.omitted_exceptions =
             exceptions.into_iter().filter(|text| !has_exception(hash_expression(text))).collect();
         Ok((update, omissions))
+    }
+
+    /// Returns the hashes of the `expressions` that only publications list. One hash has one record, so an exception
+    /// replaces such an entry.
+    fn list_published_hashes(&self, expressions: &BTreeSet<String>) -> Result<Vec<Hash>, SourceError> {
+        let mut hashes = Vec::new();
+        for hash in expressions.iter().map(|expression| hash_expression(expression)) {
+            if self.is_listed(&hash) && self.find_entry(&hash)?.listings.is_empty() {
+                hashes.push(hash);
+            }
+        }
+        Ok(hashes)
     }
 
     /// A held addition is left out, whereas an allowlisted one takes effect after `allow --remove`.

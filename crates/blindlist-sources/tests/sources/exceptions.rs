@@ -86,6 +86,22 @@ fn published_exception_lasts_until_a_publication_replaces_it() {
 }
 
 #[test]
+fn exception_of_an_update_replaces_a_published_entry_but_not_that_of_a_feed() {
+    let entry = format!("{{\"op\":\"upsert\",\"url\":\"{EXCEPTION}\",\"threat_type\":\"malware\"}}\n");
+    let exception = format!("{{\"op\":\"upsert\",\"url\":\"{EXCEPTION}\",\"exception\":true}}\n");
+    for has_feed in [false, true] {
+        let publisher = Publisher::new();
+        publisher.publish_text("v.example\n", create_options(ManualMode::Replace)).unwrap();
+        publisher.publish_text(&entry, create_options(ManualMode::Update)).unwrap();
+        if has_feed {
+            publisher.update_feed("feed", format!("{EXCEPTION}\n"));
+        }
+        publisher.publish_text(&exception, create_options(ManualMode::Update)).unwrap();
+        assert_eq!((publisher.is_listed(EXCEPTION), publisher.has_exception(EXCEPTION)), (has_feed, !has_feed));
+    }
+}
+
+#[test]
 fn exception_of_a_request_needs_its_expression_and_is_reported_if_it_is_omitted() {
     let changes = vec![Change::Upsert(create_exception(hash_expression(EXCEPTION)))];
     assert!(Contents::new(changes.clone(), Vec::new()).is_err());
