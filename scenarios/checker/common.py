@@ -29,6 +29,10 @@ IS_CONTROL = "--control" in sys.argv
 THREAT_TYPES = ["malware", "phishing", "unwanted", "other"]
 STATIC_RECORD_COUNT = 3000
 HOT_HOST_COUNT = 30
+# The record of an exception. Every other record is [threat_type, detail].
+EXCEPTION = [None, ""]
+# In bytes, around the boundaries of a stripe's chunks.
+DETAIL_SIZES = [0, 7, 49, 50, 51, 100, 101, 150, 151, 199, 200, 200]
 SHELL_PRELUDE = """set -e; source "$REHEARSAL"; network=10.77 site=g1
 sign_offline() {
     copy_site $1/$site $1/medium/$site
@@ -157,8 +161,25 @@ def compute_list_digest(records_by_hash):
     return hashlib.sha256(json.dumps(sorted(records_by_hash.items())).encode()).hexdigest()
 
 
+def list_expressions(url):
+    """Returns the entries that cover url, most specific first. Supports short hosts and paths without a query or escapes."""
+    host, *segments = url.removeprefix("http://").split("/")
+    labels = host.split(".")
+    directories = ["".join(f"{name}/" for name in segments[:count]) for count in reversed(range(len(segments)))]
+    paths = dict.fromkeys(["/".join(segments), *directories])
+    return [f"{'.'.join(labels[index:])}/{path}" for index in range(len(labels) - 1) for path in paths]
+
+
+def create_detail(generator):
+    """Returns random text, so that chunks of two versions differ. Its characters cross the boundaries of chunks."""
+    size = generator.choice(DETAIL_SIZES)
+    text = "".join(generator.choices("abcdefghijklmnopqrstuvwxyzé語😀", k=size)).encode()[:size].decode(errors="ignore")
+    return text + "x" * (size - len(text.encode()))
+
+
 def format_entry(expression, record, has_operation=True):
-    entry = {"url": expression} | ({"threat_type": record[0], "detail": record[1]} if record else {})
+    fields = {"threat_type": record[0], "detail": record[1]} if record else {}
+    entry = {"url": expression} | ({"exception": True} if record == EXCEPTION else fields)
     return json.dumps(entry | ({"op": "upsert" if record else "delete"} if has_operation else {})) + "\n"
 
 
@@ -384,12 +405,17 @@ class Deployment:
         return (int(match[1]) if match and result.returncode == 0 else None), result.stderr
 
     def create_changes(self, bulk_count):
-        """Adds, changes, removes and adds again the hot entries. bulk_count entries replace those of the previous bulk change."""
+        """Rewrites the entries and exceptions of some hot hosts. bulk_count entries replace those of the previous bulk change."""
         changes, step = {}, len(self.states)
-        for index in self.random.sample(range(HOT_HOST_COUNT), 8):
-            for expression in (f"hot-{index}.test/", f"hot-{index}.test/p/"):
-                detail = (f"step {step} " + "x" * self.random.choice([0, 5, 180])).strip()
-                changes[expression] = None if self.random.random() < 0.5 else [self.random.choice(THREAT_TYPES), detail]
+        for index in self.random.sample(range(HOT_HOST_COUNT), 15):
+            host = f"hot-{index}.test"
+            for expression in (f"{host}/", f"{host}/p/", f"{host}/p/x.html", f"www.{host}/"):
+                # The publisher stores an exception only while an entry covers it.
+                is_covered = any(changes.get(other) not in (None, EXCEPTION) for other in list_expressions(expression))
+                threat = [self.random.choice(THREAT_TYPES), create_detail(self.random)]
+                changes[expression] = self.random.choice(
+                    [None, None, threat, threat, EXCEPTION if is_covered else threat]
+                )
         if bulk_count:
             changes |= {expression: None for expression in self.state if expression.startswith("bulk-")}
             changes |= {
@@ -441,12 +467,12 @@ class Deployment:
         self.publish_step(self.create_changes(0) if changes is None else changes)
         return len(self.states) - 1
 
-    def record_restore(self, backup_step):
+    def record_restore(self, backup_step, is_declared=True):
         """Starts a new history, whose first step has the contents of backup_step."""
         self.record["steps"].append(dict.fromkeys(self.state) | self.states[backup_step])
         self.state, self.unconfirmed_changes = self.states[backup_step], {}
         self.states.append(self.state)
-        self.record["restores"].append({"time": time.time(), "step": len(self.states) - 1})
+        self.record["restores"].append({"time": time.time(), "step": len(self.states) - 1, "is_declared": is_declared})
 
     def start_publishing(self, interval_seconds, bulk_share=0.1, rollback_share=0.0):
         def run():
@@ -553,7 +579,7 @@ class Deployment:
 
 
 class Agent:
-    """An agent in its own network namespace. load is idle, light (a quarter of its slots) or overload (20 times its slots)."""
+    """An agent in its own network namespace. load is idle, serial (one check at a time), light (a quarter of its slots) or overload (20 times its slots)."""
 
     def __init__(self, deployment, name, load, uses_streams, has_tmpfs, extra_config):
         self.deployment, self.name, self.record, self.random = deployment, name, deployment.record, random.Random(name)
@@ -644,7 +670,7 @@ class Agent:
     def choose_url(self, needs_slot):
         draw = self.random.randrange
         hosts = (
-            [f"hot-{draw(HOT_HOST_COUNT)}.test"] * 4
+            [f"hot-{draw(HOT_HOST_COUNT)}.test", f"www.hot-{draw(HOT_HOST_COUNT)}.test"] * 3
             + [f"listed-{draw(STATIC_RECORD_COUNT)}.test"] * 2
             + ["step.test", f"bulk-{draw(3000)}.test"]
         )
@@ -678,10 +704,12 @@ class Agent:
             / (1 if "prefilter_bits" in generation else 3)
         )
         while self.deployment.is_checking and reader_thread.is_alive():
-            lookup_rate = min(slot_rate * {"idle": 0, "light": 0.25, "overload": 20}[self.load], 300)
-            clean_rate = {"idle": 0, "light": 3, "overload": 30}[self.load]
+            lookup_rate = min(slot_rate * {"idle": 0, "serial": 4, "light": 0.25, "overload": 20}[self.load], 300)
+            clean_rate = {"idle": 0, "serial": 1, "light": 3, "overload": 30}[self.load]
             time.sleep(min(self.random.expovariate(lookup_rate + clean_rate), 2) if clean_rate else 0.1)
             if self.load != "idle" and clean_rate:
+                if self.load == "serial" and pending and not pending[-1]["results"]:
+                    continue
                 needs_slot = self.random.random() < lookup_rate / (lookup_rate + clean_rate)
                 check = {
                     "agent": self.name,

@@ -1,6 +1,6 @@
 """Runs a deployment under load and faults, records answers and packets, and checks the record against PROMISES.md.
 
-    history_check.py SCENARIO [--seconds N] [--profile fleet|small] [--tick-ms N] [--freshness-ms N] [--control]
+    history_check.py SCENARIO [--seconds N] [--profile fleet|small] [--stripes 1|4] [--tick-ms N] [--freshness-ms N] [--control]
     history_check.py --check DIRECTORY    checks the record that KEEP_DIRECTORY has kept
     history_check.py --plant DIRECTORY    plants one fault at a time in that record, and fails unless each is found
 
@@ -9,12 +9,16 @@ runs of over 290 s need TIMEOUT_SECONDS. history_rules.py has the rules.
 """
 
 import argparse
+import itertools
+import os
+import signal
 import sys
 import time
 
 from common import IS_CONTROL, Deployment, run_isolated, run_shell, start_thread, wait_until
 
 SCENARIOS = {}
+STRIPED_SUITE = 33
 
 
 def add_scenario(function):
@@ -26,17 +30,19 @@ def start_deployment(options, copy_count=1, tmpfs_size=None, update_ticks=6, age
     plan_options = (
         f"--profile fleet --clients 100 --tick-ms {options.tick_ms or 1000} --slots-per-client {options.slots}"
     )
+    plan_options += " --data-shards 2 --parity-shards 1" * options.coded
     if options.profile == "small":
-        plan_options = f"--profile small --clients {16 * copy_count} --tick-ms {options.tick_ms or 200} --slots-per-client 8 --data-shards 2 --parity-shards 1"
+        plan_options = f"--profile small --clients {20 * copy_count} --tick-ms {options.tick_ms or 200} --slots-per-client 8 --data-shards 2 --parity-shards 1"
     fields |= {"freshness_ms": options.freshness_ms, "publish_interval_ms": options.freshness_ms // 2}
     fields |= {"prefilter_bits": options.prefilter_bits} if options.prefilter_bits else {}
+    fields |= {"suite": STRIPED_SUITE} if options.stripes > 1 else {}
     deployment = Deployment(plan_options, tmpfs_size, options.records, **fields)
     deployment.start_captures()
     if agent_config:
         copy_mirror()
     for index in range(copy_count):
         for transport in ("udp",) if options.udp_only else ("udp", "tcp"):
-            for load in ("idle", "light", "overload"):
+            for load in ("idle", "serial", "light", "overload"):
                 deployment.add_agent(
                     f"{transport}-{load}-{index}", load, transport == "tcp", bool(tmpfs_size), agent_config
                 )
@@ -349,54 +355,127 @@ def run_rolling(options):
 
 
 @add_scenario
+def run_resize(options):
+    """The table grows and shrinks, while nodes fail within the redundancy."""
+    deployment = start_deployment(options)
+
+    def resize_table(max_records):
+        def is_resized():
+            version, _ = deployment.run_publisher_command("resize", "--max-records", max_records, "--timeout", 60)
+            return version or get_max_records() == max_records
+
+        deployment.print_log(f"resize to {max_records}")
+        is_met = wait_until(is_resized, 90, 0.5) and wait_until(lambda: get_max_records() == max_records, 30)
+        deployment.expect("RES1", is_met, f"the stores have max_records={max_records}")
+
+    def get_max_records():
+        return deployment.get_status("b-store-2").get("details", {}).get("replica", {}).get("max_records")
+
+    sizes = itertools.cycle([2 * options.records, options.records // 2, options.records + 1, options.records * 3 // 5])
+    for generator in iterate_rounds(deployment):
+        threads = [start_thread(resize_table, next(sizes))]
+        time.sleep(generator.choice([0, 0.1, 0.5, 1]))
+        for pattern in generator.sample(
+            ["a-store", "b-store-[01]", "a-worker", "b-worker", "frontend", "publisher"], 2
+        ):
+            name = generator.choice(deployment.get_names(pattern))
+            kind = generator.choice(["kill", "pause", "cut", "wipe"])
+            threads.append(start_thread(deployment.inject_fault, kind, [name], generator.choice([0.2, 3]), True))
+        for thread in threads:
+            thread.join()
+        time.sleep(max(5 * deployment.tick_seconds, 8))
+        expect_recovery(deployment, "RES2", "a resize")
+    return deployment
+
+
+def export_backup(deployment):
+    """Stops the updates, writes backup.seed, and returns its step."""
+    deployment.stop_publishing()
+    backup_step = deployment.publish_step_to_completion()
+    run_shell(
+        "on_host publisher blindlist export --config g1/nodes/publisher-0/config.toml --seed-file - >publisher/g1/public/backup.seed"
+    )
+    return backup_step
+
+
+def publish_lost_versions(deployment, generator):
+    """Resizes the table and updates it. Returns threads that keep some agents away for the time that follows."""
+    max_records = deployment.spec["generation"]["max_records"] * generator.choice([0.6, 1, 2])
+    deployment.run_publisher_command("resize", "--max-records", int(max_records), "--timeout", 60)
+    deployment.start_publishing(max(deployment.tick_seconds * 2, 2))
+    time.sleep(generator.uniform(4, 10) * max(deployment.tick_seconds, 1))
+    deployment.stop_publishing()
+    return [
+        start_thread(
+            deployment.inject_fault,
+            generator.choice(["pause", "cut", "kill"]),
+            [name],
+            generator.uniform(5, 20) + 3 * deployment.tick_seconds,
+        )
+        for name in deployment.agents
+        if name.endswith("-1")
+    ]
+
+
+def declare_restore(deployment, generator, backup_step, agent_threads):
+    """Runs the runbook's restore. A random selection of the stopped nodes has lost its disk."""
+    names = generator.choice([list(deployment.nodes), deployment.get_names("store|publisher")])
+    with deployment.record_fault("restore", names):
+        deployment.kill_processes(*names)
+        deployment.record_exports()
+        list(map(deployment.wipe_disk, generator.sample(names, generator.choice([0, 3, len(names)]))))
+        deployment.record_restore(backup_step)
+        run_shell("""send_files publisher backup.seed
+            for party in publisher a b; do
+                blindlist init restore --dir $party/$site --seed $party/$site/public/backup.seed --discard-later-versions
+                blindlist init restore --dir $party/$site --root-key $party/offline/root.toml
+                send_files $party $party-restore.toml
+            done
+            for party in publisher a b; do blindlist init push --dir $party/$site --seed $party/$site/public/backup.seed; done""")
+        deployment.start_processes(*names)
+        deployment.expect("OPS8", deployment.wait_for_nodes(90), "all nodes are ready after the restore")
+        deployment.record["restores"][-1]["ready_time"] = time.time()
+        deployment.start_publishing(max(deployment.tick_seconds * generator.choice([1, 6]), 2))
+        for thread in agent_threads:
+            thread.join()
+        expect_recovery(deployment, "OPS8", "the restore")
+
+
+@add_scenario
 def run_restore(options):
-    """The runbook's restore from a backup. Some agents sleep through it."""
+    """A declared restore from a backup. Some agents are away meanwhile."""
     deployment = start_deployment(options, 2, update_ticks=2)
     for generator in iterate_rounds(deployment):
-        deployment.stop_publishing()
-        backup_step = deployment.publish_step_to_completion()
-        run_shell(
-            "on_host publisher blindlist export --config g1/nodes/publisher-0/config.toml --seed-file - >publisher/g1/public/backup.seed"
-        )
-        deployment.start_publishing(max(deployment.tick_seconds * 2, 2))
-        time.sleep(generator.uniform(4, 10) * max(deployment.tick_seconds, 1))
-        deployment.stop_publishing()
-        sleepers = [
-            start_thread(
-                deployment.inject_fault,
-                generator.choice(["pause", "cut", "kill"]),
-                [name],
-                generator.uniform(5, 20) + 3 * deployment.tick_seconds,
-            )
-            for name in deployment.agents
-            if name.endswith("-1")
-        ]
-        with deployment.record_fault(
-            "restore", deployment.nodes if options.restarts_frontends else deployment.get_names("store|publisher")
-        ) as fault:
-            run_shell("stop_nodes publisher")
-            time.sleep(1)
+        backup_step = export_backup(deployment)
+        declare_restore(deployment, generator, backup_step, publish_lost_versions(deployment, generator))
+        time.sleep(15 + 3 * deployment.tick_seconds)
+    return deployment
+
+
+@add_scenario
+def run_rollback(options):
+    """Disks return to old copies, and updates are attempted before the restore is declared."""
+    deployment = start_deployment(options, 2, update_ticks=2)
+    patterns = itertools.cycle([".", "store|publisher"])
+    for generator in iterate_rounds(deployment):
+        backup_step, names = export_backup(deployment), deployment.get_names(next(patterns))
+        directories = [os.path.dirname(deployment.get_data_directory(name)) for name in names]
+        with deployment.record_fault("pause", names):
+            deployment.send_signal(names, signal.SIGSTOP)
+            run_shell(f"tar -cf old-disks.tar {' '.join(directories)}")
+            deployment.send_signal(names, signal.SIGCONT)
+        agent_threads = publish_lost_versions(deployment, generator)
+        with deployment.record_fault("restore", names):
+            deployment.kill_processes(*names)
             deployment.record_exports()
-            if options.restarts_frontends:
-                run_shell("for party in publisher a b; do erase_data $party; done")
-            else:
-                deployment.kill_processes(*fault["names"])
-                list(map(deployment.wipe_disk, fault["names"]))
-            deployment.record_restore(backup_step)
-            selection = "" if options.restarts_frontends else '$([[ $party == publisher ]] || echo "$party-store-*")'
-            run_shell(f"""set -f; send_files publisher backup.seed
-                for party in publisher a b; do
-                    blindlist init restore --dir $party/$site --seed $party/$site/public/backup.seed --root-key $party/offline/root.toml
-                    send_files $party $party-restore.toml
-                done
-                for party in publisher a b; do blindlist init push --dir $party/$site --seed $party/$site/public/backup.seed; start_nodes $party {selection}; done""")
-            deployment.expect("OPS8", deployment.wait_for_nodes(90), "all nodes are ready after the restore")
-            deployment.record["restores"][-1]["ready_time"] = time.time()
-            deployment.start_publishing(max(deployment.tick_seconds * generator.choice([1, 6]), 2))
-            for thread in sleepers:
-                thread.join()
+            run_shell(f"rm -r {' '.join(directories)}; tar -xf old-disks.tar")
+            deployment.record_restore(backup_step, False)
+            deployment.start_processes(*names)
+            deployment.start_publishing(2)
             time.sleep(deployment.freshness_seconds)
-            expect_recovery(deployment, "OPS8", "the restore")
+            deployment.stop_publishing()
+            declare_restore(deployment, generator, backup_step, agent_threads)
+        time.sleep(15 + 3 * deployment.tick_seconds)
     return deployment
 
 
@@ -462,6 +541,7 @@ def run_revoke(options):
 
 def run_scenario(options):
     deployment = SCENARIOS[options.scenario](options)
+    deployment.record["stripe_count"] = options.stripes
     deployment.finish_record()
     import history_rules
 
@@ -473,6 +553,7 @@ if __name__ == "__main__":
     parser.add_argument("scenario", nargs="?", choices=SCENARIOS, default="tolerated")
     parser.add_argument("--seconds", type=float, default=90)
     parser.add_argument("--profile", choices=["fleet", "small"], default="fleet")
+    parser.add_argument("--stripes", type=int, choices=[1, 4], default=1)
     parser.add_argument("--tick-ms", type=int)
     parser.add_argument("--freshness-ms", type=int, default=30000)
     parser.add_argument("--records", type=int, default=20000, help="max_records; the list has up to 4,600 records")
@@ -481,13 +562,9 @@ if __name__ == "__main__":
     parser.add_argument(
         "--bulk-share", type=float, default=0.1, help="the share of the updates that replace 1,500 records"
     )
+    parser.add_argument("--coded", action="store_true", help="give profile fleet an erasure-coded cell")
     parser.add_argument("--udp-only", action="store_true", help="start no agent on streams")
     parser.add_argument("--copies", type=int, default=1, help="rolling: the agents of each kind")
-    parser.add_argument(
-        "--restarts-frontends",
-        action="store_true",
-        help="restore: also erase workers and frontends, as the runbook does",
-    )
     parser.add_argument("--publisher-only", action="store_true", help="revoke: only the publisher's key")
     parser.add_argument("--control", action="store_true")
     parser.add_argument("--check", metavar="DIRECTORY")

@@ -10,7 +10,7 @@ import socket
 import struct
 
 import numpy
-from common import compute_list_digest, get_static_records
+from common import EXCEPTION, compute_list_digest, get_static_records, list_expressions
 
 # A host that is busy may delay the recording of an event by this long.
 SLACK_SECONDS = 1.5
@@ -71,6 +71,13 @@ class History:
             if report.require("B1 PUB2 every saved version is the list after some step", steps, version):
                 self.steps[version] = steps
         previous = (0, 0)
+        for index, restore in enumerate(record["restores"], 1):
+            earlier = [number for history, number in exports if history < index]
+            later = [item["version"] for item in record["publications"] if item["history"] == index and item["version"]]
+            if restore["is_declared"] and later:
+                report.require(
+                    "HIS1 a declared restore continues above every number", min(later) > max(earlier), restore
+                )
         # An upper bound on the time at which each version was saved.
         self.saved_times = {}
         for publication in filter(lambda publication: publication["version"], record["publications"]):
@@ -104,7 +111,7 @@ class History:
             earliest = min(earliest, self.saved_times.get(version, earliest))
 
     def list_versions(self, number, time):
-        """A restore reuses numbers, so a number may stand for a version of each history that has begun by time."""
+        """An undeclared restore may reuse numbers, so a number may stand for a version of each history that has begun by time."""
         history_count = 1 + sum(restore["time"] <= time for restore in self.record["restores"])
         return [
             (index, number)
@@ -113,14 +120,12 @@ class History:
         ]
 
     def get_matches(self, url, version):
-        """Supports URLs http://HOST/p/x.html whose HOST has two labels. The most specific match is first."""
-        state, host = self.states[self.steps[version][0]], url.split("/")[2]
-        expressions = [host + path for path in ("/p/x.html", "/p/", "/")]
-        return [
-            [expression, *value]
-            for expression in expressions
-            if (value := state.get(expression) or self.static.get(expression))
-        ]
+        """Returns the entries that no exception cancels, most specific first."""
+        state = self.states[self.steps[version][0]]
+        records = {text: state.get(text) or self.static.get(text) for text in list_expressions(url)}
+        exceptions = [expression for expression, value in records.items() if value == EXCEPTION]
+        cancelled = {covering for exception in exceptions for covering in list_expressions(exception)}
+        return [[expression, *value] for expression, value in records.items() if value and expression not in cancelled]
 
 
 def list_matches(event):
@@ -131,11 +136,62 @@ def find_faults(record, start, end, predicate):
     return [fault for fault in record["faults"] if fault["start"] <= end and start <= fault["end"] and predicate(fault)]
 
 
+def check_events(check, report):
+    """Compares a refusal with the events before it."""
+    result, decisions = check["results"][0], [event for event in check["suspected"] if "version" in event]
+    report.require(
+        "STR1 a provisional event has no detail", all("detail" not in event for event in check["suspected"]), check
+    )
+    if result["status"] == "refused":
+        report.require(
+            "STR2 a refusal has the type of its decision, and of its last suspected event",
+            [result.get("verified_threat_type"), result.get("threat_type")]
+            == [events[-1].get("threat_type") if events else None for events in (decisions, check["suspected"])],
+            check,
+        )
+    elif decisions:
+        report.require(
+            "STR3 only a later version takes a decision back",
+            result["version"] > decisions[0]["version"]
+            or result["version"] == decisions[0]["version"]
+            and result["status"] == "listed",
+            check,
+        )
+
+
+def check_decision_times(record, report):
+    """With stripes, a check that meets no other undecided check and no new version is decided by the next slot."""
+    generation, previous_ends = record["spec"]["generation"], collections.defaultdict(float)
+    limit = (generation["request_interval_ms"] + generation["deadline_ms"]) / 1000 + 0.3
+    for check in filter(lambda check: check["suspected"] and check["results"], record["checks"]):
+        start, result = check["start"], check["results"][0]
+        end = next((event for event in check["suspected"] if "version" in event), result)["time"]
+        # A URL with several matches has further decisions to make, until its result.
+        is_alone = previous_ends[check["pid"]] < start
+        previous_ends[check["pid"]] = max(
+            previous_ends[check["pid"]], result["time"] if "hot-" in check["url"] else end
+        )
+        is_disturbed = find_faults(record, start - 20, end, lambda fault: True) or has_version_change(
+            record, check, end
+        )
+        if is_alone and not is_disturbed and "prefilter_bits" in generation and result["status"] == "listed":
+            report.require("STR4 pending details delay no decision", end - start <= limit, end - start, check)
+
+
+def has_version_change(record, check, end):
+    """Returns whether the agent's status shows two versions, or none, from just before check until just after end."""
+    statuses = [status for status in record["statuses"] if status["pid"] == check["pid"]]
+    first = bisect.bisect_left(statuses, check["start"], key=lambda status: status["end"])
+    last = bisect.bisect_left(statuses, end, key=lambda status: status["start"])
+    versions = {(status["version"], status["filter_version"]) for status in statuses[max(first - 1, 0) : last + 1]}
+    return len(versions) != 1
+
+
 def check_answers(record, history, report):
     generation = record["spec"]["generation"]
     freshness, tick = generation["freshness_ms"] / 1000, generation["request_interval_ms"] / 1000
     outcomes, answers, max_staleness, latencies = collections.Counter(), collections.defaultdict(list), 0, []
-    statuses = collections.defaultdict(list)
+    statuses, match_counts = collections.defaultdict(list), collections.Counter()
     for status in record["statuses"]:
         statuses[status["pid"]].append(status)
     status_times = {pid: [status["end"] for status in values] for pid, values in statuses.items()}
@@ -169,6 +225,7 @@ def check_answers(record, history, report):
             result["url"] == check["url"] and all(event["time"] <= end for event in check["suspected"]),
             check,
         )
+        check_events(check, report)
         for event in filter(lambda event: "version" in event, check["suspected"]):
             versions = history.list_versions(event["version"], event["time"])
             matches = [match for version in versions for match in history.get_matches(check["url"], version)]
@@ -194,6 +251,15 @@ def check_answers(record, history, report):
                 report.require(
                     "CLI2 PRE1 a URL in the agent's prefilter is suspected at once",
                     check["suspected"] and check["suspected"][0]["time"] - start < SLACK_SECONDS,
+                    numbers,
+                    check,
+                )
+            first_event = next((event for event in check["suspected"] if event["time"] < around[2]["start"]), None)
+            if versions and generation["prefilter_bits"] > 40:
+                matches = [history.get_matches(check["url"], version) for version in versions]
+                report.require(
+                    "EXC1 the prefilter suspects no allowed URL, and names the most specific uncancelled threat",
+                    not first_event or first_event.get("threat_type") in [found[0][1] for found in matches if found],
                     numbers,
                     check,
                 )
@@ -226,7 +292,15 @@ def check_answers(record, history, report):
             is_disturbed = find_faults(
                 record, start - settle_seconds, end, lambda fault: name in fault["names"] or not fault["is_tolerated"]
             ) or any(start - settle_seconds <= time <= end for time in record["agents"][name]["starts"])
-            if not is_disturbed and result["code"] != "queue_full":
+            # With stripes, a detail has only the slots that no decision needs.
+            lacks_detail = (
+                record["stripe_count"] > 1 and result["code"] == "timeout" and "verified_threat_type" in result
+            )
+            # docs/protocol.md "Sending": a new version may meet two callers whose shares are nearly full.
+            if result["code"] == "timeout" and not lacks_detail and not is_disturbed and check["load"] == "overload":
+                is_disturbed = has_version_change(record, check, end)
+                outcomes["overload", "timeout without a decision, across a new version"] += bool(is_disturbed)
+            if not is_disturbed and result["code"] != "queue_full" and not lacks_detail:
                 rule = (
                     "AVA7 an accepted check does not time out"
                     if result["code"] == "timeout"
@@ -240,14 +314,24 @@ def check_answers(record, history, report):
         versions = history.list_versions(result["version"], end)
         if not report.require("ANS3 an answer names a saved version", versions, check):
             continue
+        matches = list_matches(result)
+        # With stripes, the less specific matches may be missing.
+        match_count = len(matches) if record["stripe_count"] > 1 and matches else None
         versions = [
-            version for version in versions if history.get_matches(check["url"], version) == list_matches(result)
+            version for version in versions if history.get_matches(check["url"], version)[:match_count] == matches
         ]
         is_exact = versions and bool(list_matches(result)) == (result["status"] == "listed")
         if not report.require(
             "B1 B5 B12 ANS1 CLI10 an answer is exactly that of its version, in order", is_exact, check
         ):
             continue
+        if all(history.get_matches(check["url"], version) != matches for version in versions):
+            report.require(
+                "STR5 only the timeout or a new version omits a match",
+                end - start >= check["timeout"] - 0.1 or has_version_change(record, check, end),
+                check,
+            )
+        match_counts[len(matches), max((len(match[2].encode()) for match in matches), default=0) > 100] += 1
         # A pause may fall between the answer and its delivery.
         answer_time = start if is_paused else end
         staleness = answer_time - history.superseded_times[versions[-1]]
@@ -288,6 +372,18 @@ def check_answers(record, history, report):
                 "after",
                 newest and newest[3],
             )
+            if newest and versions[0][0] > newest[2][-1][0]:
+                # docs/versions.md: one that is away until the served number is two above its own takes the served list.
+                was_away = find_faults(
+                    record, newest[1], check["results"][0]["time"], lambda fault: check["agent"] in fault["names"]
+                )
+                is_unaware = was_away and versions[-1][1] >= newest[2][0][1] + 2
+                report.require(
+                    "HIS2 an agent that knows a lost version answers from no later one until the restore is declared",
+                    record["restores"][versions[-1][0] - 1]["is_declared"] or is_unaware,
+                    check,
+                    newest[3],
+                )
     for search in filter(lambda search: search["code"] == 200, record["searches"]):
         candidates = [
             version
@@ -304,10 +400,10 @@ def check_answers(record, history, report):
             search,
         )
     for values in statuses.values():
-        # After a restore, a slot may name a number that now stands for another version.
+        # After an undeclared restore, a slot may name a number that now stands for another version.
         report.require(
             "ANS8 PRI7 no slot of an honest operator is invalid",
-            values[-1]["slots"]["invalid"] == 0 or record["restores"],
+            values[-1]["slots"]["invalid"] == 0 or not all(restore["is_declared"] for restore in record["restores"]),
             values[-1],
         )
         for status in values:
@@ -356,6 +452,7 @@ def check_answers(record, history, report):
         "faults": len(record["faults"]),
         "slots": dict(slots),
         "outcomes": dict(sorted(outcomes.items())),
+        "answers by match count and by whether a detail exceeds 100 bytes": dict(sorted(match_counts.items())),
         "max staleness (s)": round(max_staleness, 1),
         "light suspected checks, median and max (s)": latencies
         and (round(float(numpy.median(latencies)), 1), round(max(latencies), 1)),
@@ -704,6 +801,7 @@ def read_directory(directory):
 def check_record(record, server_links, client_packets):
     report = Report()
     check_answers(record, History(record, report), report)
+    check_decision_times(record, report)
     check_server_links(record, server_links, report)
     check_client_links(record, client_packets, report)
     return report
