@@ -9,6 +9,7 @@ Functions are found by the indentation that rustfmt gives them.
 import re
 import sys
 from collections import defaultdict
+from collections.abc import Iterator
 from pathlib import Path
 
 FUNCTION = re.compile(
@@ -23,16 +24,19 @@ BRANCH = """if {{
 {body}}} else """
 
 
-def insert_bugs(path: Path, bugs: list[tuple[str, str, str]]) -> None:
+def insert_bugs(path: Path, bugs: list[tuple[str, str, str]]) -> Iterator[str]:
+    """Yields an error message for each of `bugs` that does not apply to the file `path`."""
     source = path.read_text()
     branches: dict[tuple[int, int], str] = defaultdict(str)
     for name, original, replacement in bugs:
         if (offset := source.find(original)) < 0:
-            sys.exit(f"{name}: {path} no longer contains: {original}")
+            yield f"{name}: {path} no longer contains: {original}"
+            continue
         spans = (function.span("body") for function in FUNCTION.finditer(source))
         span = next(((start, end) for start, end in spans if start <= offset <= end - len(original)), None)
         if span is None:
-            sys.exit(f"{name}: in {path}, this is not in the body of a function other than a `const fn`: {original}")
+            yield f"{name}: in {path}, this is not in the body of a function other than a `const fn`: {original}"
+            continue
         body = source[span[0] : span[1]].replace(original, replacement, 1)
         branches[span] += BRANCH.format(name=name, body=body)
     for start, end in sorted(branches, reverse=True):
@@ -45,8 +49,8 @@ def main() -> None:
     for index in range(1, len(sys.argv), 4):
         name, path, original, replacement = sys.argv[index : index + 4]
         bugs_by_path[path].append((name, original, replacement))
-    for path, bugs in bugs_by_path.items():
-        insert_bugs(Path(path), bugs)
+    errors = [error for path, bugs in bugs_by_path.items() for error in insert_bugs(Path(path), bugs)]
+    sys.exit("\n".join(errors) or 0)
 
 
 if __name__ == "__main__":

@@ -100,7 +100,7 @@ check_planted_bug key-shows-subtable blindlist-client/src/slots.rs \
      let seeds = &seeds[..];' \
     located_keys_distinguish 'follows label'
 check_planted_bug priority-follows-lookup blindlist-client/src/slots.rs \
-    'map(|randomness| randomness.priority)' 'map(|randomness| randomness.priority | u8::from(!lookups.is_empty()))' \
+    'map(|randomness| randomness.priority)' 'map(|randomness| randomness.priority | u8::from(lookups.iter().any(Option::is_some)))' \
     send_the_same_located_requests 'promise: Privacy'
 check_planted_bug stagger-follows-lookup blindlist-client/src/node/tick.rs \
     'self.step = TickState::Sending { send_times, keys };' \
@@ -109,7 +109,7 @@ check_planted_bug stagger-follows-lookup blindlist-client/src/node/tick.rs \
     send_the_same_located_requests 'promise: Privacy'
 check_planted_bug unverified-subtable blindlist-table/src/proof.rs \
     '&root.ct_eq(&roots[1]), Choice::from(subtable))' '&Choice::from(1), Choice::from(subtable))' \
-    one_altered_bit 'promise: ExactAnswers'
+    one_altered_bit 'altered shares were verified'
 check_planted_bug one-row-for-both-pairs blindlist-client/src/view/mod.rs \
     '_ => &[0, 1],' \
     '(_, FilterMatch::Prefix { .. }, _) => &[0], _ => &[0, 1],' \

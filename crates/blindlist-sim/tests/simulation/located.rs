@@ -50,7 +50,7 @@ fn one_altered_bit_in_each_fragment_fails_every_row_of_both_subtables() -> TestR
     let count_verified = |simulation: &Simulation| sum_slot_counters(simulation, |slots| slots.on_time + slots.late);
     let verified_count = count_verified(&simulation);
     simulation.run_for(20 * SECOND)?;
-    assert_eq!(count_verified(&simulation), verified_count);
+    assert_eq!(count_verified(&simulation), verified_count, "altered shares were verified");
     assert!(sum_slot_counters(&simulation, |slots| slots.invalid) > 7000);
     simulation.finish()
 }
