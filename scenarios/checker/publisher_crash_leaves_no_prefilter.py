@@ -1,4 +1,3 @@
-# seconds: 70
 """AVA2, AVA10: running and new clients keep answering after a crash of the publisher during a large update (bug 1200).
 
 The stores save the staged version without the publisher, so no pointer names it. Its delta exceeds the lanes.

@@ -1,4 +1,3 @@
-# seconds: 80
 """ANS7: a second rebuild of the table retires no version that clients still use (bug 1201).
 
 Each of two updates changes the detail of every record, and so rebuilds the table. The first also adds 900 records, whose

@@ -1,4 +1,3 @@
-# seconds: 55
 """KEY5, KEY8, bug 403: on new links, an agent that has stored a root's retirement sends real lookups to the root's thief.
 
 The thief has operator a's hosts and first root. The genuine statement retires that root, and reaches the agent through b.

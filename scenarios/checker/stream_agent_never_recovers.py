@@ -1,4 +1,3 @@
-# seconds: 100
 # variant: --start
 # variant: --network
 """AVA2, AVA11: on a network that blocks UDP, an agent never recovers from an outage of four ticks.

@@ -1,4 +1,3 @@
-# seconds: 110
 """CLI4, ANS4: the mirror is down during a large update, and further versions retire the prefilter's version.
 The agent reports `protected`, and its answers return to an older version. --control keeps the mirror."""
 

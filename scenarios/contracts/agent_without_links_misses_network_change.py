@@ -1,4 +1,3 @@
-# seconds: 30
 """PRE7, CHANGELOG.md ("A change of network renews all connections"): an agent without links never notices a change of network.
 
 The mirror withholds one of three deltas, which marks the device. The device then gets another address. Its first attempt

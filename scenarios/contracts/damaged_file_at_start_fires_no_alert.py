@@ -1,4 +1,3 @@
-# seconds: 120
 """OPS10: a corrupt file that a store finds at its start must fire DamagedFiles, however long the store was down.
 
 The store is down for 17 minutes, as for a repair, and in the control for one. Times are a tenth of the defaults.

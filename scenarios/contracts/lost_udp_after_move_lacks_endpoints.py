@@ -1,4 +1,3 @@
-# seconds: 90
 """AVA11: offered_directory_lacks_endpoints.py with a client that has moved by UDP, and needs the endpoints only afterwards."""
 
 import runpy

@@ -1,4 +1,3 @@
-# seconds: 30
 # variant: --directory
 # variant: --links
 """PRE5, CLI6: on a host with a multipath default route, an agent without links cancels every download and never backs off.

@@ -1,4 +1,3 @@
-# seconds: 20
 """PRI9 (bug 2340): after a change of network, links have a new port.
 
 The default route has two paths, and flows are hashed by their ports. The second uplink, which carries 15 of 16 flows and

@@ -1,4 +1,3 @@
-# seconds: 70
 # variant: --restart
 """AVA11, docs/operations.md ("Drain a cell": moving only delays lookups): a client ignores the endpoints of an offered directory.
 

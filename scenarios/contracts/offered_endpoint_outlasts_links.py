@@ -1,4 +1,3 @@
-# seconds: 60
 """PRI9, PRI10: a host name from one operator's unconfirmed directory is still contacted from the device's next network.
 
 The device uses streams. Operator a alone offers a directory whose first endpoint is a name for this device, with 30

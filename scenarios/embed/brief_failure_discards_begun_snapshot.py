@@ -1,4 +1,3 @@
-# seconds: 60
 # variant: --both
 """PRE5 (the client resumes an interrupted snapshot): four errors within 2 s discard a begun snapshot for one that is missing.
 

@@ -1,4 +1,3 @@
-# seconds: 85
 """FRE1, B3, bug 1244: `check` prints no answer whose version has expired behind a slower earlier URL.
 
 The freshness bound is 20 ticks and the check timeout 10, as in `fleet`. The mirror is down when a large version lists added.test, so the

@@ -1,4 +1,3 @@
-# seconds: 60
 """PRE8, docs/prefilter.md: a client that has begun a damaged snapshot ignores a newer, intact one at the same mirror.
 
 The mirror's copy of the first snapshot has one flipped bit. A later update brings a second snapshot. The agent

@@ -1,4 +1,3 @@
-# seconds: 60
 """FRE1: a batch that outlasts the freshness bound returns the answers that its first URLs got at its start.
 
 The first URL is added and the second removed 3 s into a `blindlist_check_urls` and a Safe Browsing request of 40 s. The freshness bound

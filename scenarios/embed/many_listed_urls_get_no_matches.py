@@ -1,5 +1,4 @@
 # expected-failure: 211
-# seconds: 55
 """CLI15: a Safe Browsing request with more listed URLs than the freshness bound has slots gets a 503, however long it may wait.
 
 The bound has 20 slots, the request 40 listed URLs, and an unrelated version follows after 8 s. --control sends 12.

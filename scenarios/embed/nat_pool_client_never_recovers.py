@@ -1,4 +1,3 @@
-# seconds: 135
 """AVA2, AVA11: behind a NAT with a pool of addresses, one tick without an operator ends all lookups permanently.
 
 The NAT's UDP timeout (4 s) is below the tick (9 s), as 20 s is below the 30 s of `fleet`, and each new mapping gets the next address

@@ -1,4 +1,3 @@
-# seconds: 60
 # expected-failure: 1480
 """PRE2, CLI2, AVA2: new links leave the prefilter's version although both operators serve it, and then depend on a current mirror.
 

@@ -1,4 +1,3 @@
-# seconds: 15
 """docs/networks.md (`NO_PROXY` takes domains, which include their subdomains): a redirect within such a domain goes to the proxy.
 
 The mirror a.corp.test redirects to b.corp.test, and NO_PROXY is corp.test. --control writes it as .corp.test.

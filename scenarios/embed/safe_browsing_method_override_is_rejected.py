@@ -1,4 +1,3 @@
-# seconds: 15
 """CLI15, docs/agent.md (v5 takes up to 50 URLs): a search of Google's Python client gets 404 once its URI exceeds 2,048 characters.
 
 That client then sends POST with `X-HTTP-Method-Override: GET` and the query as the body. This script sends the same request.

@@ -1,4 +1,3 @@
-# seconds: 60
 """AVA7, CLI2, CLI4, bug 1841: one read of the prefilter that takes 12 s makes unlisted URLs `suspected` and refused, and fills the queue.
 
 The tick is 30 s and the check timeout 300 s, as in `fleet`. strace delays the first read of each of the agent's threads, and detaches after

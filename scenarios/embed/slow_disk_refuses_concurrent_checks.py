@@ -1,4 +1,3 @@
-# seconds: 60
 """CLI2, CLI3, bug 1842: one thread reads for all callers, so on a slow disk one caller's checks delay another's until they time out.
 
 Each read of the snapshot takes 20 ms, and none stalls. The agent's other connections check URLs of 30 expressions, and one checks short URLs.

@@ -1,4 +1,3 @@
-# seconds: 90
 # variant: --repair
 """PRE5, docs/prefilter.md ("A snapshot replaces a missing or damaged delta"): retries of a damaged delta delay other files.
 

@@ -1,4 +1,3 @@
-# seconds: 45
 """AVA1, CLI1: checks of an agent without links end although the read of its stored prefilter stalls at the start."""
 
 import runpy

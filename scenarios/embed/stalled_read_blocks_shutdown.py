@@ -1,4 +1,3 @@
-# seconds: 45
 """CLI1, bug 1843: while a check's read of the prefilter stalls, the agent does not exit on SIGTERM, because it joins the reader's thread.
 
 strace delays each read of the snapshot, and one check starts such a read. With --control no read stalls.

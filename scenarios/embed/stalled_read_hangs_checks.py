@@ -1,4 +1,3 @@
-# seconds: 60
 """AVA1, CLI1, CLI6, CLI16, bug 845: while reads of the stored prefilter stall, checks get no result, not even a timeout.
 
 strace delays each read of the snapshot of a running agent. The checks of the socket and of Safe Browsing must end within the check

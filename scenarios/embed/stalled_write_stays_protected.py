@@ -1,4 +1,3 @@
-# seconds: 50
 """CLI4, bug 845: while a write to the state directory stalls, the agent stays `protected` although every listed URL times out.
 
 strace delays writes to the agent's log of prefilter changes, and two versions follow. With --control the disk does not stall.

@@ -1,4 +1,3 @@
-# seconds: 45
 # variant: --cleared
 """PRE4, PRE8, PRE9: a key statement whose one write has failed is never stored, so the next start discards the prefilter.
 

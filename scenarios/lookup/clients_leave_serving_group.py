@@ -1,4 +1,3 @@
-# seconds: 130
 """AVA9, B4, a regression from the fix of bug 509: two stores of an operator restart while no publisher runs. Lookups must continue
 for freshness_ms, but every agent leaves its group, which answers every slot, for another with the same validity. Each loses
 two or three slots, and agents on streams refuse checks. --control has one cell, so that there is no other group."""

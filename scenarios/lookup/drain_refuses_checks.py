@@ -1,4 +1,3 @@
-# seconds: 130
 """OPS9: draining a cell by the runbook only delays lookups if another cell has free leases. --control drains nothing."""
 
 import time

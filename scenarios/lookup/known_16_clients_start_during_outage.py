@@ -1,4 +1,3 @@
-# seconds: 200
 """AVA12, AVA2: 300 clients start together while no frontend is reachable, in a deployment with room for 600. From the second
 tick after the outage on, 99% of them must have a slot on time in each tick. --control starts them without an outage."""
 

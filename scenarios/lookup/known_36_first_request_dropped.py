@@ -1,4 +1,3 @@
-# seconds: 100
 """AVA2, AVA3: a relay before the frontends drops all sealed requests for one lease timeout, and afterwards only the first
 sealed request after each handshake. The agent must get slots again. --control drops nothing after the outage."""
 

@@ -1,4 +1,3 @@
-# seconds: 45
 """CLI4, OPS9: after both operators have left the addresses of a client's file, each start refuses checks for about 3 s.
 
 The agent needs both new directories from its mirror, and checks wait for only 2.8 s.

@@ -1,4 +1,3 @@
-# seconds: 90
 """PRE4, PRE1, bug 762: if the operators are unreachable when the scrub finds a flipped bit, the agent still replaces its
 prefilter with the older one of a frozen mirror. With --control the operators stay reachable."""
 

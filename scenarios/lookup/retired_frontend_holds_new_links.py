@@ -1,4 +1,3 @@
-# seconds: 80
 """AVA2, OPS9: one frontend that returns after its cell was drained keeps new links from the published directory for many ticks.
 
 The frontend of host a-0 is down while cell 0 is drained and stopped, and then starts with its earlier files. It completes handshakes, but lists

@@ -1,5 +1,4 @@
 #!/usr/bin/env bash
-# seconds: 120
 # variant: --publisher
 # B2, DUR1, DUR2: a saved version survives one store with an old disk.
 # Trigger: after a restore, a-store-0 starts with its disk from before the restore. Its oldest snapshot is newer than the

@@ -1,4 +1,3 @@
-# seconds: 90
 """OPS8, docs/operations.md "Restore": a store that returns with its earlier disk refills by itself.
 
 b-store-2 fails just after it has imported a backup. The others then repeat the restore with an earlier backup, and

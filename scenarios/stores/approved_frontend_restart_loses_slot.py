@@ -1,4 +1,3 @@
-# seconds: 45
 """OPS5, AVA4: a frontend that `status` allows to stop costs no slot, as in a rolling upgrade.
 
 Profile fleet has a tick of 1 s here. The members of a group restart in turn, each as soon as `status` allows it.

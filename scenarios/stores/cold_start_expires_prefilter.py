@@ -1,4 +1,3 @@
-# seconds: 70
 """docs/prefilter.md (bug 1440): small updates arrive in the links, and a prefilter answers until it expires.
 
 The mirror fails. The stores and the publisher then restart together with intact disks, and one record is added.

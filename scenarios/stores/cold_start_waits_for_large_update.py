@@ -1,4 +1,3 @@
-# seconds: 60
 """docs/versions.md "Live versions" (bug 1442): lookups use an older version until the workers have the new one.
 
 All nodes restart with intact disks, and a large update is submitted as soon as the publisher accepts it, as a changed

@@ -1,4 +1,3 @@
-# seconds: 40
 """B1, docs/versions.md "Histories": the numbers after a restore from a backup continue above the lost ones.
 
 b-store-2 crashes while it holds a staged version, and keeps its disk. Three versions later every other node loses its

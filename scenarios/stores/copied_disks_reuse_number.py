@@ -1,5 +1,4 @@
 # variant: --undeclared
-# seconds: 60
 """B1, docs/versions.md "Histories" (bug 783): a number names one list if a frontend or worker survives a rollback.
 
 All stores and the publisher restart from file-system copies, while every frontend and worker keeps running, and a

@@ -1,4 +1,3 @@
-# seconds: 60
 """docs/versions.md "Recovery" (bug 1108): five stores with intact disks recover from a restart without the sixth.
 
 All six stores have caught up, and b-store-2 then fails. The other five restart while version 1 is staged.

@@ -1,4 +1,3 @@
-# seconds: 110
 """DUR9, AVA2: stores whose disks are full of versions past their retention prune them, and versions continue.
 
 All three disks of one operator have the same size, so they fill together. With --control they are large.

@@ -1,4 +1,3 @@
-# seconds: 40
 """DUR2: no saved version is lost if a correct operator has at most one old or empty disk.
 
 During a cold start a-store-2 is down and the clocks of operator b are an hour ahead.

@@ -1,4 +1,3 @@
-# seconds: 45
 """DUR2: no saved version is lost if the publisher has seen the newest version.
 
 A restore uses an older backup, and is repeated with the newer one. Before the next version, the stores lose their disks,

@@ -1,5 +1,4 @@
 # variant: --split
-# seconds: 60
 """OPS8, DUR3 (bugs 1443, 1300): the nodes agree on one history if all of them restart during a restore's first version.
 
 They have saved that version, but have not yet updated their state files. b-store-2 then starts with its disk from

@@ -1,4 +1,3 @@
-# seconds: 15
 """OPS2, bug 507: one EIO while a node opens its data directory gives exit code 2, which its unit never restarts.
 
 strace fails the first fsync of each role. With --control it only traces that call.

@@ -1,5 +1,4 @@
 # variant: --publisher
-# seconds: 90
 """OPS8, AVA2, docs/versions.md "Limits": a restore continues without a silent store, and that store may return.
 
 b-store-2 keeps its disk and is down while the others are restored from a backup. The operators lose their connection

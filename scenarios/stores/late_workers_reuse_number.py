@@ -1,5 +1,4 @@
 # variant: --undeclared
-# seconds: 50
 """B1, docs/versions.md "Histories" (bug 889): copies of every disk cause no wrong answer, and no reused number once declared.
 
 Every node returns to a file-system copy, so no frontend, worker or prefilter directory reports the lost numbers. Only

@@ -1,4 +1,3 @@
-# seconds: 60
 """docs/versions.md "Live versions" (bug 1442): after a cold start, lookups wait for no queued update.
 
 All nodes restart with intact disks, and a large update is submitted as soon as the publisher accepts it. The workers

@@ -1,4 +1,3 @@
-# seconds: 60
 """DUR2: no saved version is lost if one operator has at most one old or empty disk.
 
 A restore uses an older backup, and is repeated with the newer one. Before the next version, every node but a-store-0 and

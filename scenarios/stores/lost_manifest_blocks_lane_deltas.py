@@ -1,4 +1,3 @@
-# seconds: 30
 """PRE2, OPS8: small prefilter deltas arrive in the link, and frontends and clients follow a restore without a restart.
 
 The stores and the publisher fail after the frontends have a grant for a new version, and before they have its manifest.

@@ -1,5 +1,4 @@
 # variant: --publisher
-# seconds: 60
 """OPS8, docs/operations.md "Restore": a store or publisher that returns with its earlier disk refills (bug 1600).
 
 The disk of b-store-2 is older than the backup, and an earlier restore lies between the two. Its host has missed

@@ -1,4 +1,3 @@
-# seconds: 30
 """OPS8, DUR3: versions and lookups resume after two stores of an operator return with disks from before a restore.
 
 The publisher restarts with them, so none leads. With --control both disks are empty.

@@ -1,4 +1,3 @@
-# seconds: 70
 # variant: --standby
 """DUR2: no saved version is lost if the publisher has seen the newest one.
 

@@ -1,4 +1,3 @@
-# seconds: 150
 """DUR6: a publisher whose disk has become read-only never frees the files that it keeps in memory.
 
 --control fills the disk instead, so that the writes fail too and the removals succeed.

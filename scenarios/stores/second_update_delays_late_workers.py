@@ -1,4 +1,3 @@
-# seconds: 60
 """docs/versions.md "Live versions" (bug 1442): after a cold start, lookups wait for no queued update.
 
 All nodes restart with intact disks. A large update and then a small one are confirmed before the workers start, so

@@ -1,4 +1,3 @@
-# seconds: 60
 """DUR2: no saved version is lost if the publisher has seen the newest version.
 
 A version is issued by clocks that are an hour ahead. An earlier backup is restored, after which a record is confirmed.

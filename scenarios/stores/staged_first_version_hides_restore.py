@@ -1,4 +1,3 @@
-# seconds: 40
 """B1, docs/versions.md "Histories" (bug 1085): the numbers after a restore from a backup continue above the lost ones.
 
 b-store-2 crashes while it holds the staged version 1, and keeps its disk. Later every other node loses its data. Only

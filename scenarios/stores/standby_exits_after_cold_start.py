@@ -1,4 +1,3 @@
-# seconds: 60
 """DUR10, docs/versions.md "Agreement": a standby that is started by hand takes over.
 
 A fenced publisher stays stopped as the standby for longer than the retention. Meanwhile all other nodes restart once

@@ -1,6 +1,5 @@
 # release: 384b76a
 # variant: --second-generation
-# seconds: 50
 """DUR1, DUR2: a deployment that release 384b76a has restored and cold-started opens whole, and takes a declared restore.
 
 Its numbers have jumped twice. After the upgrade one store refills, and a disk from before the old restore returns,

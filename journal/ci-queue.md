@@ -1,0 +1,80 @@
+# One queue for CI
+
+`.ci/run` took 37 minutes on 32 vCPUs in [three phases](ci-phases.md). Its 540 scenario cases reserved two CPUs each and used a quarter of them.
+All figures here are from a Zen 5 machine (family 26) that was compiling other work at a load average of 60 to 450, which inflates them.
+
+## Design
+
+| Option | Verdict |
+|---|---|
+| Nextest as the queue | No: it runs only Rust tests, and gives a test no CPUs or namespaces of its own. `--changed` uses it, because its filters select packages without changing the build's features. |
+| Every test executable as a job | No: CI would no longer run the README's command. `cargo test --workspace` is one job, which skips the cluster tests by name, and each of those is a job. |
+| One pool of shared CPUs | No: a node sizes its threads by its affinity mask, and every worker pins its first thread to the first CPU. Jobs get pairs of CPUs. |
+| Half a CPU for every shared case | Tried on about 115 cases, beside the compilers. Six failed: four heavy ones timed out, and `damaged_file_at_start_fires_no_alert` and `statement_serial_marks_device` reported a broken promise. Those two are now exclusive. |
+| A reservation of 1.3 times the job's recorded load | Chosen. A job without a record keeps a pair. |
+| Compilers on CPUs of their own | No: the shared jobs leave about 40% of theirs idle. Compilers run there under `SCHED_IDLE`, and never on exclusive CPUs. |
+
+- With `sched_autogroup_enabled`, neither `nice` nor `SCHED_IDLE` has an effect between sessions. Each job is a session, and a background job sets its group's nice value.
+- `wait4` omits the CPU time of processes that end with their PID namespace, so the runner samples `/proc`.
+- A load that is measured on saturated CPUs is too low. The first records omit the cases that used more than 0.47 CPUs at four to a pair.
+- Temporary files are on a tmpfs, since an fsync would wait for the compilers' writeback. `tests/disk` repeats the tests of the file disk on a real one.
+- `checks/portability` failed an assertion of elapsed time on loaded CPUs, so every script of `.ci/checks/` stays exclusive.
+
+No whole run was timed. A model that drives the real scheduler with the recorded durations, and with guesses for 162 of 456 jobs and a build of 170 s, gives 17 minutes on 32 CPUs,
+and 15 once every job has a record. Building the four releases adds 1.5 minutes. With 403 jobs unrecorded it gave 27 minutes.
+
+## Builds
+
+| Build | Change | CPU seconds |
+|---|---|---|
+| 47 planted bugs | One build, in which each mutated function has a branch for each bug. Two mutations of constants moved to the constants' only uses, with the same values. | 1,580 with all tests, and all 47 caught |
+| Four releases | Cached by commit, from one target directory, at opt-level 1 | 810 for the first, 250 to 350 for each other, and then none |
+| Package and `cargo install` | No debug information or incremental state, opt-level 1 | 2,421 before, 1,560 after |
+| Five cross targets | No incremental state. Opt-level 1 gained nothing, and is undone. | 1,291 |
+
+## `reordered_requests_are_dropped`
+
+It once lost 765 of 2,395 slots. That run's log is gone, so the cause is inferred from a reproduction. Its Python relay also forwarded the servers' links,
+5,300 datagrams a second for 22% of a CPU, beside their real-time threads. A real-time process that took a share of both CPUs stood in for a slow host.
+
+| CPU time taken | Relay | Requests | Lost | Refused |
+|---|---|---|---|---|
+| None | All links | Reordered | 0 of 2,404 | 0 |
+| 50% | All links, runnable all the time | Reordered | 0 of 2,438 | 15 |
+| 60% | All links | Reordered | 509 of 2,446 | 464 |
+| 60% | All links | In order (`--control`), two runs | 2,229 of 2,506, and 0 of 2,426 | 26 and 219 |
+| 60% | Clients' links | Reordered | 0 of 2,447 | 0 |
+
+Slots were lost without any reordering, so the harness was at fault. The relay now has only the clients' links. The delay, the workload and the limit are
+unchanged, and a0def54, which has [bug 516](bug-516-reordered-requests.md), still fails with 421 of 2,402 slots lost.
+
+## `shared_lookups_delay_requests`
+
+It once counted 59 late requests of a busy agent, and 10 of the idle one. The agent shared two CPUs with the servers, whose sending threads have the same
+real-time priority as its own, so that it cannot preempt them.
+
+| CPU time taken | Agent | Late, idle | Late, busy |
+|---|---|---|---|
+| None, and 30% | With the servers | 4, and 0 | 0, and 0 |
+| 40%, and 44% | With the servers | 128, and 234 | 126, and 267 |
+| 48%, with cached checks (`--control`) | With the servers | 342 | 422 |
+| 40%, and 44% | With the servers, at a higher priority | 5, and 8 | 33, and 28 |
+| None, and 40% | On two CPUs of its own | 1, and 1 | 0, and 0 |
+
+- The wrong guess was a priority inversion in the allocator or a channel. In about 38,000 samples the sending thread was never in a futex wait.
+- The fourth row has the failure's shape. Its gaps of 75 to 78 ms fit the 50 ms that Linux gives starved normal threads once real-time ones take 95% of a CPU.
+  A busy agent's sending thread uses about a third more CPU time, probably because it retries the queue's lock every 100 µs, so it reaches that point first. The busy phases also last longer on slow CPUs.
+- The servers now have two other CPUs. The workload and the limit are unchanged, and the idle count, which the limit multiplies, is lower.
+- It did not fail on a0def54, which has [bug 405](bug-405-demand-delays-requests.md), in one run with the earlier layout of two CPUs. On this machine only that bug's unit test is known to guard it.
+
+**Open: without real-time priority, CPU load shows in the send times.** With the sending thread at normal priority on two saturated CPUs, the 90th percentile of a request's offset
+in its tick rose by 1.1 to 1.7 ms in the busy phases, and by 1.9 to 2.0 ms with cached checks. With real-time priority it moved by under 0.1 ms. The systemd unit grants that priority,
+but a library client does not ask for it. This is one run of each, with other processes on the CPUs.
+
+## Changed checks
+
+No test was deleted. Besides the two scenarios and the two mutations above, `.ci/run JOB` replaces `.ci/run-scenarios` and `.ci/checks/scenarios`, and `.ci/durations.tsv` replaces the `# seconds:` lines.
+The packaged builds have opt-level 1, and Clippy's build scripts opt-level 0.
+
+Striped slots affected two planted bugs. `priority-follows-lookup` was no longer a bug, since an idle client's list of lookups is not empty, so it now tests for a real lookup.
+**Weaker:** `unverified-subtable` no longer causes a wrong answer in its test. It now has to fail that test's assertion that no altered share is verified (3,628 were). Six other tests of wrong shares pass with it.
