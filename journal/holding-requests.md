@@ -32,6 +32,8 @@ The extension now has about 1,000 lines, of which 730 are neither comments nor e
 - Firefox names no source for a sandboxed page's navigation, which therefore got the user's caller. Each navigation without a source now has its own caller there, and cancels the tab's previous one.
 - Firefox reports no error for an aborted request while it is held. The next commit of the tab closes the provisional warning.
 - Chromium upgrades a link to HTTPS before the listener sees it, and "Proceed" to that URL cannot fall back to HTTP. The warning uses the URL of `onBeforeNavigate`. An upgraded redirect hop still has this fault.
+- In Firefox a listed page that moved to a `blob:` document sometimes got no warning. The first guess was that this document commits after the warning. Such a tab is now closed, but 3 of 10 runs still failed.
+  The tab's URL is `about:blank` during that navigation, which looked as if the user had left. With that URL counted as the page's, 20 of 20 runs pass.
 - A provisional tab cannot close itself after a crash of the extension's process. The next worker closes it.
 
 ## Overhead

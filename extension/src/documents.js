@@ -24,7 +24,8 @@ let checkedState = "";
 /** Returns the tab if it still shows the origin of `url`. @param {number} tabId @param {string} url */
 async function findTabAtOrigin(tabId, url) {
   const tab = await findTab(tabId);
-  return tab?.url && new URL(tab.url).origin === new URL(url).origin ? tab : undefined;
+  // Firefox reports an empty document while the tab changes its process.
+  return tab?.url && (tab.url === "about:blank" || new URL(tab.url).origin === new URL(url).origin) ? tab : undefined;
 }
 
 /** @param {chrome.tabs.Tab} tab @param {Warning} warning */
@@ -33,8 +34,9 @@ async function replaceDocument(tab, warning) {
     warning.closeSeparateTab();
     void chrome.tabs.update(warning.tabId, { url: warning.getPageUrl() }).catch(() => {});
     await new Promise((resolve) => setTimeout(resolve, REPLACEMENT_TIMEOUT_MS));
-    if (replacements.get(warning.tabId) !== warning || !(await findTabAtOrigin(warning.tabId, warning.state.url)))
-      return;
+    const { url } = (await findTabAtOrigin(warning.tabId, warning.state.url)) ?? {};
+    // The page's navigation can commit after the warning, and no check covers a `blob:` URL.
+    if (!url || (replacements.get(warning.tabId) !== warning && !url.startsWith("blob:"))) return;
   }
   if (warning.state.isLeaving) warning.closeSeparateTab();
   else await warning.openSeparateTab();

@@ -134,7 +134,7 @@ export class Chromium extends Browser {
 
   async captureScreenshot(tabId) {
     await this.sendCommand("Target.activateTarget", { targetId: tabId });
-    await this.evaluateScript(tabId, "new Promise(requestAnimationFrame)");
+
     return (await this.sendToTarget(tabId, "Page.captureScreenshot")).data;
   }
 

@@ -8,7 +8,6 @@ import {
   createFalseMatchHost,
   listFiles,
   openPage,
-  saveScreenshot,
   setUpSuite,
   waitForFile,
   waitForToolbar,
@@ -27,7 +26,7 @@ describe("unpacked extension", () => {
 
   it("says that requests are not held", async () => {
     await openPage("https://site.test/");
-    await saveScreenshot("popup-unpacked", await waitForToolbar("https://site.test/", "?", /Requests are not held/));
+    await waitForToolbar("https://site.test/", "?", /Requests are not held/);
   });
 
   it("replaces a listed page after its load", async () => {
