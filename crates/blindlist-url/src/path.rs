@@ -32,11 +32,15 @@ pub(crate) fn append_path_and_query(output: &mut String, input: &[u8]) -> PathLa
 
 /// Returns the canonical form of the deepest of the first directories of `requested_path` whose structure decoding keeps.
 fn find_unchanged_directory(requested_path: &[u8]) -> String {
+    // The canonical path ends at an encoded `?`, but a server also resolves the dot segments after that.
+    let mut server_path = String::new();
+    append_segments(&mut server_path, &resolve_dot_segments(&percent::decode_repeatedly(requested_path)));
     let is_directory_end = |&end: &usize| requested_path[end - 1] == b'/' && requested_path[end - 2] != b'/';
     let ends = (2..=requested_path.len()).filter(is_directory_end).take(MAX_DIRECTORY_DEPTH);
     let directories = ends.map_while(|end| {
         let mut path = String::new();
-        (!append_decoded_path(&mut path, &requested_path[..end]).is_restructured).then_some(path)
+        let is_restructured = append_decoded_path(&mut path, &requested_path[..end]).is_restructured;
+        (!is_restructured && server_path.starts_with(&path)).then_some(path)
     });
     directories.last().unwrap_or_else(|| "/".to_owned())
 }

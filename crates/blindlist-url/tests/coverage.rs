@@ -35,6 +35,8 @@ fn exception_applies_only_if_it_matches_both_readings_of_the_path() {
         ("/kit/%252e%252e/allowed/", "www.v.example/allowed/", false),
         ("/allowed/..%2Fkit/", "www.v.example/allowed/", false),
         ("/allowed/..%5Ckit", "www.v.example/allowed/", false),
+        ("/allowed/a%3F/..%2Fb", "www.v.example/allowed/", true),
+        ("/allowed/a%3F/..%2F..%2Fkit", "www.v.example/allowed/", false),
         ("/page%3F.html", "www.v.example/page", false),
     ] {
         let url = CanonicalUrl::parse(format!("https://www.v.example{path}").as_bytes()).unwrap();
