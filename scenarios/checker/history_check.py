@@ -481,15 +481,21 @@ def run_rollback(options):
 
 @add_scenario
 def run_revoke(options):
-    """Revokes and replaces the keys of an operator's host, then the publisher's, and replaces a root."""
+    """Revokes and replaces the keys of an operator's host, then the publisher's, and replaces a root.
+
+    Each round ends with the restore of a backup that the revoked keys have signed.
+    """
     deployment = start_deployment(options)
     for generator in iterate_rounds(deployment):
+        backup_step = export_backup(deployment)
+        deployment.start_publishing(6 * deployment.tick_seconds)
         party, host_index = generator.choice("ab"), generator.randrange(3)
         names = run_shell(f"blindlist init nodes --dir {party}/g1 --host {party}-{host_index}").stdout.split()
         store = next(name for name in deployment.get_names(f"{party}-store") if name not in names)
         if not options.publisher_only:
             with deployment.record_fault("revoke_host", names, True):
-                run_shell(f"""blindlist init revoke --dir {party}/g1 --root-key {party}/offline/root.toml --host {party}-{host_index}
+                run_shell(f"""saved_version=$(blindlist versions newest --config {deployment.nodes[store]["config"]})
+                    blindlist init revoke --dir {party}/g1 --root-key {party}/offline/root.toml --host {party}-{host_index} --saved-version $saved_version
                     blindlist init push --dir {party}/g1 {store}; reload_nodes {party} {store}""")
 
                 def get_serials(name):
@@ -536,6 +542,8 @@ def run_revoke(options):
             )
             expect_recovery(deployment, "KEY6", "a new key of the publisher")
         time.sleep(6 * deployment.tick_seconds)
+        deployment.stop_publishing()
+        declare_restore(deployment, generator, backup_step, [])
     return deployment
 
 

@@ -892,7 +892,92 @@ def plant_faults(directory):
         end = int(numpy.searchsorted(times, times[index] + 0.6))
         return numpy.concatenate([times[:index], numpy.full(end - index, times[end]), times[end:]]), sizes
 
+    def find_answer(state, predicate):
+        checks = (check for check in state["record"]["checks"] if "version" in check["results"][0])
+        return next(check for check in checks if predicate(check, check["results"][0]))
+
+    def find_matches(state, min_count, min_size=0):
+        """Returns the matches of an answer that met neither its timeout nor a new version."""
+
+        def is_selected(check, result):
+            return (
+                len(result["matches"]) >= min_count
+                and len(result["matches"][0]["detail"].encode()) >= min_size
+                and result["time"] - check["start"] < check["timeout"] - 1
+                and not has_version_change(original, check, result["time"])
+            )
+
+        return find_answer(state, is_selected)["results"][0]["matches"]
+
+    def replace_last_chunk(state):
+        match = find_matches(state, 1, 51)[0]
+        match["detail"] = match["detail"][:-1] + "?"
+
+    def find_allowed_check(state):
+        """Returns a check that only an exception has cleared, and the entry that it cancels."""
+        history = History(original, Report())
+
+        def find_cancelled(check, result):
+            records = history.states[history.steps[0, result["version"]][0]]
+            entries = [text for text in list_expressions(check["url"]) if records.get(text, EXCEPTION) != EXCEPTION]
+            is_allowed = (
+                entries and not result["matches"] and not has_version_change(original, check, result["time"] + 1)
+            )
+            return is_allowed and {
+                "expression": entries[0],
+                **dict(zip(("threat_type", "detail"), records[entries[0]], strict=True)),
+            }
+
+        check = find_answer(state, lambda check, result: check["start"] > middle and find_cancelled(check, result))
+        return check, find_cancelled(check, check["results"][0])
+
+    def ignore_exception(state):
+        check, match = find_allowed_check(state)
+        check["results"][0].update(status="listed", matches=[match])
+
+    def report_cancelled_entry(state, is_decision):
+        check, match = find_allowed_check(state)
+        decision = {"version": check["results"][0]["version"], "expression": match["expression"]} if is_decision else {}
+        check["suspected"].append({"time": check["start"], "threat_type": match["threat_type"]} | decision)
+
+    def update_all(items, **fields):
+        for item in items:
+            item.update(fields)
+
+    def list_events(state, is_decision):
+        checks = state["record"]["checks"]
+        return [event for check in checks for event in check["suspected"] if ("version" in event) == is_decision]
+
+    def delay_serial_checks(state):
+        for check in filter(lambda check: check["load"] == "serial", state["record"]["checks"]):
+            check["start"] -= 2 * tick
+
     faults = {
+        "a wrong last chunk": ("B1 B5", replace_last_chunk),
+        "the most specific match omitted": ("B1 B5", lambda state: find_matches(state, 2).pop(0)),
+        "a match omitted without a cause": ("B1 B5|STR5", lambda state: find_matches(state, 2).pop()),
+        "an ignored exception": ("B1 B5", ignore_exception),
+        "a decision for a cancelled entry": ("ANS1 an early", lambda state: report_cancelled_entry(state, True)),
+        "a suspected allowed page": ("EXC1", lambda state: report_cancelled_entry(state, False)),
+        "a wrong type in the prefilter": (
+            "EXC1",
+            lambda state: update_all(list_events(state, False), threat_type="other"),
+        ),
+        "a detail in a decision": ("STR1", lambda state: list_events(state, True)[0].update(detail="")),
+        "a refusal without its verified type": (
+            "STR2",
+            lambda state: update_all(
+                (check["results"][0] for check in state["record"]["checks"]), verified_threat_type=None
+            ),
+        ),
+        "a decision that its own version takes back": (
+            "STR3",
+            lambda state: find_answer(
+                state,
+                lambda check, result: check["suspected"][1:] and check["suspected"][1]["version"] == result["version"],
+            )["results"][0].update(status="not_listed"),
+        ),
+        "decisions two ticks later": ("STR4", delay_serial_checks),
         "another detail": ("B1 B5", lambda state: get_result(state, "listed")["matches"][0].update(detail="other")),
         "a listed URL as not listed": (
             "B1 B5",
