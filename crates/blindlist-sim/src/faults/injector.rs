@@ -145,6 +145,12 @@ impl Injector {
         cluster.environment.filter_disk.wipe();
     }
 
+    /// Returns whether the prefilter files are still those of [`Fault::AbandonedMirror`].
+    pub fn has_abandoned_mirror(&self, cluster: &Cluster) -> bool {
+        let image = cluster.environment.filter_disk.get_image();
+        !image.is_empty() && image.keys().eq(self.abandoned_mirror.keys())
+    }
+
     /// Returns whether `host` has a disk from before a restore.
     pub fn has_abandoned_disk(&self, host: HostId) -> bool {
         self.abandoned_disks.contains_key(&host)

@@ -244,6 +244,14 @@ impl Simulation {
         self.end_all_faults();
         self.set_update_interval(None);
         self.injector.restart_corrupt_stores(&mut self.cluster);
+        // Only the next version ends an abandoned mirror, and with a long tick that is due after the recovery timeout.
+        let publish_interval =
+            Duration::from_millis(self.cluster.parameters().spec.generation.publish_interval_ms.into());
+        if publish_interval > self.get_recovery_timeout() {
+            self.wait_until("new prefilter files", publish_interval + RECOVERY_TIMEOUT, |simulation| {
+                !simulation.injector.has_abandoned_mirror(&simulation.cluster)
+            })?;
+        }
         self.wait_for_recovery()?;
         self.publish_update()?;
         // A store learns of a file whose certificate arrived after its start only at the next start.
