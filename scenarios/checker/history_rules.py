@@ -948,8 +948,8 @@ def plant_faults(directory):
         checks = state["record"]["checks"]
         return [event for check in checks for event in check["suspected"] if ("version" in event) == is_decision]
 
-    def delay_serial_checks(state):
-        for check in filter(lambda check: check["load"] == "serial", state["record"]["checks"]):
+    def delay_light_checks(state):
+        for check in filter(lambda check: check["load"] == "light", state["record"]["checks"]):
             check["start"] -= 2 * tick
 
     faults = {
@@ -977,7 +977,7 @@ def plant_faults(directory):
                 lambda check, result: check["suspected"][1:] and check["suspected"][1]["version"] == result["version"],
             )["results"][0].update(status="not_listed"),
         ),
-        "decisions two ticks later": ("STR4", delay_serial_checks),
+        "decisions two ticks later": ("STR4", delay_light_checks),
         "another detail": ("B1 B5", lambda state: get_result(state, "listed")["matches"][0].update(detail="other")),
         "a listed URL as not listed": (
             "B1 B5",
