@@ -32,6 +32,8 @@ and 15 once every job has a record. Building the four releases adds 1.5 minutes.
 | Package and `cargo install` | No debug information or incremental state, opt-level 1 | 2,421 before, 1,560 after |
 | Five cross targets | No incremental state. Opt-level 1 gained nothing, and is undone. | 1,291 |
 
+`checks/portability` takes 260 s under Wine, where the client starts thousands of threads named `blindlist-read`, apparently one for each check. The model assumed 60 s.
+
 ## `reordered_requests_are_dropped`
 
 It once lost 765 of 2,395 slots. That run's log is gone, so the cause is inferred from a reproduction. Its Python relay also forwarded the servers' links,
@@ -65,7 +67,7 @@ real-time priority as its own, so that it cannot preempt them.
 - The fourth row has the failure's shape. Its gaps of 75 to 78 ms fit the 50 ms that Linux gives starved normal threads once real-time ones take 95% of a CPU.
   A busy agent's sending thread uses about a third more CPU time, probably because it retries the queue's lock every 100 µs, so it reaches that point first. The busy phases also last longer on slow CPUs.
 - The servers now have two other CPUs. The workload and the limit are unchanged, and the idle count, which the limit multiplies, is lower.
-- It did not fail on a0def54, which has [bug 405](bug-405-demand-delays-requests.md), in one run with the earlier layout of two CPUs. On this machine only that bug's unit test is known to guard it.
+- On a0def54, which has [bug 405](bug-405-demand-delays-requests.md), it now fails with 34 late requests against 0. With the earlier layout it passed there, with 0 against 1. Each ran once.
 
 **Open: without real-time priority, CPU load shows in the send times.** With the sending thread at normal priority on two saturated CPUs, the 90th percentile of a request's offset
 in its tick rose by 1.1 to 1.7 ms in the busy phases, and by 1.9 to 2.0 ms with cached checks. With real-time priority it moved by under 0.1 ms. The systemd unit grants that priority,
