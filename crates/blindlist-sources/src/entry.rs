@@ -106,6 +106,9 @@ pub(crate) struct Statements {
     /// When `base` ends, in Unix seconds. It is stored in the [`Header`].
     #[serde(skip)]
     pub expiry_time: Option<u64>,
+    /// What `base` was before it had an `expiry_time`, and is again afterwards. It is a separate part too.
+    #[serde(skip)]
+    pub permanent_base: Option<BaseStatement>,
 }
 
 impl Statements {
@@ -139,13 +142,27 @@ impl Statements {
 
     /// Ends a manual or temporary delete.
     pub fn remove_deletes(&mut self) {
-        self.base.take_if(|base| base.value.is_none());
+        while self.base.as_ref().is_some_and(|base| base.value.is_none()) {
+            self.end_base();
+        }
         self.temporary.take_if(|value| value.is_none());
+    }
+
+    /// Ends `base`, so that any permanent statement below it applies again.
+    pub fn end_base(&mut self) {
+        (self.base, self.expiry_time) = (self.permanent_base.take(), None);
+    }
+
+    /// Ends the statement of the first list.
+    pub fn end_unattributed(&mut self) {
+        for statement in [&mut self.base, &mut self.permanent_base] {
+            statement.take_if(|base| base.origin == Origin::Unattributed);
+        }
     }
 
     /// Ends the statements that are not manual.
     pub fn retain_manual(&mut self) {
-        self.base.take_if(|base| base.origin == Origin::Unattributed);
+        self.end_unattributed();
         self.temporary = None;
     }
 }
@@ -209,8 +226,8 @@ impl<'a> Header<'a> {
 /// The state of one hash.
 ///
 /// Its metadata value has any [`Header`], the listings and the [`Override`], then the IDs of the feeds whose detail is
-/// that of the record, then the [`Statements`], and then `is_delete_retained`. Trailing parts are omitted if they follow
-/// from the table, so the usual entry without a feed has only its header.
+/// that of the record, then the [`Statements`], `is_delete_retained` and `permanent_base`. Trailing parts are omitted if they
+/// follow from the table, so the usual entry without a feed has only its header.
 #[derive(Default)]
 pub(crate) struct Entry<'a> {
     pub header: Header<'a>,
@@ -253,6 +270,7 @@ impl<'a> Entry<'a> {
         let mut statements = take_part(&mut value)?
             .unwrap_or_else(|| Statements::infer(kind, listings.is_empty().then_some(default_origin), record.as_ref()));
         statements.is_delete_retained = take_part(&mut value)?.unwrap_or_default();
+        statements.permanent_base = take_part(&mut value)?;
         statements.expiry_time = header.expiry_time;
         Ok(Self { header, listings, statements })
     }
@@ -262,6 +280,7 @@ impl<'a> Entry<'a> {
         let Header { expression, first_listed, .. } = self.header;
         let is_update = self.statements.base.as_ref().is_some_and(|base| base.origin == Origin::Update);
         let expiry_time = self.statements.expiry_time.take().filter(|_| is_update);
+        self.statements.permanent_base.take_if(|_| expiry_time.is_none());
         let flags = HEADER_FLAG
             | EXPRESSION_FLAG
             | if expiry_time.is_some() { EXPIRY_FLAG } else { 0 }
@@ -297,7 +316,9 @@ impl<'a> Entry<'a> {
             feed_ids.push(listing.feed_id);
         }
         let kind = statements.get_override();
-        let value = if statements.is_delete_retained {
+        let value = if let Some(base) = &statements.permanent_base {
+            postcard::to_stdvec(&(listings, kind, feed_ids, &statements, statements.is_delete_retained, base))
+        } else if statements.is_delete_retained {
             postcard::to_stdvec(&(listings, kind, feed_ids, statements, true))
         } else if statements != Statements::infer(kind, default_origin, record) {
             postcard::to_stdvec(&(listings, kind, feed_ids, statements))

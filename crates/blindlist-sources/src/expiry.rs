@@ -1,5 +1,7 @@
 //! The end of manual decisions that have an expiry time.
 
+use std::collections::BTreeSet;
+
 use blindlist_table::METADATA_SHARD_COUNT;
 use rayon::prelude::*;
 
@@ -15,6 +17,12 @@ impl Catalog {
     /// Records that a statement about an entry expires at `expiry_time`.
     pub(crate) fn schedule_expiry(&mut self, expiry_time: Option<u64>) {
         self.expiry.next_entry_time = self.expiry.next_entry_time.into_iter().chain(expiry_time).min();
+    }
+
+    /// Returns the published exceptions after every expiry.
+    pub(crate) fn list_permanent_exceptions(&self) -> BTreeSet<String> {
+        let published = self.exceptions.get(&SourceId::Publication).cloned().unwrap_or_default();
+        &published ^ &self.expiry.exceptions.keys().cloned().collect()
     }
 }
 
@@ -51,7 +59,11 @@ impl Sources<'_> {
         }
         let expired: Vec<_> = catalog.expiry.exceptions.extract_if(.., |_, time| *time <= self.unix_seconds).collect();
         for (expression, _) in expired {
-            catalog.edit_exceptions(SourceId::Publication, |published| _ = published.remove(&expression));
+            catalog.edit_exceptions(SourceId::Publication, |published| {
+                if !published.remove(&expression) {
+                    published.insert(expression.clone());
+                }
+            });
             subjects.push(expression);
         }
         catalog.expiry.next_entry_time = None;
@@ -65,8 +77,8 @@ impl Sources<'_> {
         }
         hashes.sort_unstable();
         let mut update = self.rewrite_entries(&catalog, &hashes, Scope::Items, |_, _, entry| {
-            if entry.statements.expiry_time.take_if(|time| *time <= self.unix_seconds).is_some() {
-                entry.statements.base = None;
+            if entry.statements.expiry_time.is_some_and(|time| time <= self.unix_seconds) {
+                entry.statements.end_base();
             }
             Effect::Changed
         })?;

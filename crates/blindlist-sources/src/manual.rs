@@ -65,12 +65,15 @@ fn is_zero(count: &u64) -> bool {
 
 impl Entry<'_> {
     /// Applies a change of `publish --update`, which is a delete if `value` is `None`.
-    fn apply_update(&mut self, value: Option<RecordValue>, has_feeds: bool) {
+    fn apply_update(&mut self, value: Option<RecordValue>, expiry_time: Option<u64>, has_feeds: bool) {
+        if std::mem::replace(&mut self.statements.expiry_time, expiry_time).is_none() {
+            self.statements.permanent_base.clone_from(&self.statements.base);
+        }
         // Without feeds, a list that a program maintains by updates would keep state for every past entry.
         let is_cancelled = |base: &BaseStatement| {
             !has_feeds && value.is_none() && base.origin == Origin::Update && base.value.is_some()
         };
-        let is_recorded = !self.statements.base.as_ref().is_some_and(is_cancelled);
+        let is_recorded = expiry_time.is_some() || !self.statements.base.as_ref().is_some_and(is_cancelled);
         self.statements.base = is_recorded.then_some(BaseStatement { origin: Origin::Update, value });
         (self.statements.temporary, self.statements.is_delete_retained) = (None, false);
     }
@@ -78,7 +81,11 @@ impl Entry<'_> {
     /// Applies a replacement of the whole list, which has `value` for this entry.
     fn apply_replacement(&mut self, value: Option<RecordValue>, is_listed: bool) {
         let statements = &mut self.statements;
+        statements.permanent_base.take_if(|base| base.value.is_some());
         let previous = statements.base.take_if(|base| base.value.is_some());
+        if value.is_some() || previous.is_some() {
+            statements.end_base();
+        }
         if value.is_some() {
             let origin = previous.map(|base| base.origin).filter(|origin| *origin == Origin::Update);
             let origin = origin.or(self.listings.is_empty().then_some(Origin::Replacement));
@@ -113,10 +120,14 @@ impl Sources<'_> {
             .retain(|expression, _| !is_replaced(expression) && !exceptions.contains(expression));
         let expiry_time = self.compute_expiry_time(options.lifetime_seconds).filter(|_| !is_replacement);
         catalog.expiry.exceptions.retain(|expression, _| !is_replaced(expression) && !exceptions.contains(expression));
-        catalog
-            .expiry
-            .exceptions
-            .extend(exceptions.iter().filter_map(|expression| Some((expression.clone(), expiry_time?))));
+        if let Some(time) = expiry_time {
+            let mut permanent = self.catalog.list_permanent_exceptions();
+            permanent.retain(|expression| is_replaced(expression) || exceptions.contains(expression));
+            catalog
+                .expiry
+                .exceptions
+                .extend((&permanent ^ &exceptions).into_iter().map(|expression| (expression, time)));
+        }
         catalog.schedule_expiry(expiry_time);
         if is_replacement {
             add_deletes(&mut entries, self.list_hashes());
@@ -133,11 +144,8 @@ impl Sources<'_> {
             }
             let value = stated.first().and_then(|stated| stated.value.clone());
             entry.statements.is_approved |= value.is_some() && !options.hold_popular_sites;
-            if value.is_some() || !is_replacement {
-                entry.statements.expiry_time = expiry_time;
-            }
             match options.mode {
-                ManualMode::Update => entry.apply_update(value, has_feeds),
+                ManualMode::Update => entry.apply_update(value, expiry_time, has_feeds),
                 ManualMode::Replace => entry.apply_replacement(value, self.is_listed(hash)),
             }
             Effect::Changed

@@ -191,7 +191,9 @@ impl Sources<'_> {
                 let restored = target.decode_entry(hash, items.first().map_or(&[], |item| item.value));
                 let restored = restored.expect("iter_stored_entries has decoded every value").statements;
                 entry.statements = Statements { is_delete_retained: entry.statements.is_delete_retained, ..restored };
-                entry.statements.base.take_if(|base| base.origin == Origin::Unattributed && !entry.listings.is_empty());
+                if !entry.listings.is_empty() {
+                    entry.statements.end_unattributed();
+                }
                 had_removal &= !entry.statements.has_record();
             } else if self.get_record(hash) != stated.and_then(StatedEntry::to_record) {
                 entry.statements.base = None;

@@ -84,6 +84,63 @@ fn expired_update_leaves_its_entries_to_the_feeds_also_after_a_failover_or_a_rol
 }
 
 #[test]
+fn expired_update_restores_the_permanent_statements_below_it() {
+    const PERMANENT: &str = "repeated.example\nretyped.example\ndeleted.example\n";
+    for mode in [None, Some(ManualMode::Replace), Some(ManualMode::Update)] {
+        let publisher = if mode.is_none() { Publisher::with_first_list(PERMANENT) } else { Publisher::new() };
+        if let Some(mode) = mode {
+            publisher.publish_text(PERMANENT, create_options(mode)).unwrap();
+        }
+        publisher.update_feed("feed", "wrong.example\n");
+        publisher.publish_text("op,url\ndelete,wrong.example\n", create_options(ManualMode::Update)).unwrap();
+        let upserts = "upsert,repeated.example,\nupsert,retyped.example,malware\nupsert,wrong.example,\n";
+        for day_count in [1, 2] {
+            publish_for_days(&publisher, &format!("op,url,threat_type\n{upserts}delete,deleted.example,\n"), day_count);
+        }
+        publisher.advance_clock(DAY);
+        publisher.expect_list(format!("url,threat_type\n{}", upserts.replace("upsert,", "")));
+        publisher.advance_clock(DAY);
+        publisher.expect_list(PERMANENT);
+    }
+}
+
+#[test]
+fn expired_update_restores_no_statement_that_has_ended_meanwhile() {
+    let publisher = Publisher::with_first_list("adopted.example\nreplaced.example\nrestored.example\n");
+    publish_for_days(&publisher, "op,url\ndelete,adopted.example\ndelete,restored.example\n", 1);
+    publisher.update_feed("feed", "adopted.example\nkept.example\n");
+    publisher.update_feed("feed", "kept.example\n");
+    publisher.disallow_url("restored.example").unwrap();
+    assert!(publisher.is_listed("restored.example/"));
+    publisher.advance_clock(DAY);
+    publisher.expect_list("kept.example\nreplaced.example\nrestored.example\n");
+    publish_for_days(&publisher, "op,url\ndelete,replaced.example\n", 1);
+    publisher.publish_text("kept.example\n", create_options(ManualMode::Replace)).unwrap();
+    publisher.advance_clock(DAY);
+    publisher.expect_list("kept.example\n");
+}
+
+#[test]
+fn expired_update_restores_the_permanent_exceptions() {
+    let publisher = Publisher::new();
+    let format_exception = |page| format!("{{\"op\":\"upsert\",\"url\":\"v.example/{page}\",\"exception\":true}}\n");
+    publisher.update_feed("feed", "other.example\n");
+    publisher.publish_text("v.example\n", create_options(ManualMode::Update)).unwrap();
+    let permanent = format_exception("repeated") + &format_exception("deleted");
+    publisher.publish_text(permanent, create_options(ManualMode::Update)).unwrap();
+    let update =
+        format_exception("repeated") + &format_exception("new") + "{\"op\":\"delete\",\"url\":\"v.example/deleted\"}\n";
+    let has_exceptions =
+        || ["repeated", "deleted", "new"].map(|page| publisher.has_exception(&format!("v.example/{page}")));
+    for _ in 0..2 {
+        publish_for_days(&publisher, &update, 1);
+        assert_eq!(has_exceptions(), [true, false, true]);
+    }
+    publisher.advance_clock(DAY);
+    assert_eq!(has_exceptions(), [true, true, false]);
+}
+
+#[test]
 fn allowlisted_url_and_published_exception_expire_unless_they_are_renewed() {
     let publisher = Publisher::new();
     publisher.publish_text("v.example\nw.example\n", create_options(ManualMode::Replace)).unwrap();
