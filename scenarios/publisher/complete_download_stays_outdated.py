@@ -1,3 +1,4 @@
+# variant: --appended
 # variant: --earlier-hold
 # variant: --withdrawn
 """PUB11, PUB12 (bug 1004): the complete download after an interrupted one is imported.
@@ -17,7 +18,11 @@ def run_case(cluster, is_control):
     now, hosts, new_hosts = time.time(), create_hosts("a", 500), create_hosts("new", 200)
     rows = expected = new_hosts + hosts
     cut_size = len(encode_lines(rows[:50])) + 4
-    if "--earlier-hold" in sys.argv:
+    if "--appended" in sys.argv:
+        cluster.write_feed("feed", hosts, modification_time=now - 900)
+        rows = expected = hosts + new_hosts
+        cut_size = len(encode_lines(rows[:550]))
+    elif "--earlier-hold" in sys.argv:
         cluster.write_feed("feed", hosts, modification_time=now - 900)
         cluster.write_feed("feed", ["withdrawn.example"] + hosts[:300], modification_time=now - 600)
     elif "--withdrawn" in sys.argv:

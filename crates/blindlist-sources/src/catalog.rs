@@ -83,7 +83,11 @@ pub(crate) struct ImportStamp {
 /// The last file of a feed of which nothing was held.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct AppliedFile {
+    /// The latest modification time of an applied file that was not truncated.
     pub modification_time: FileTime,
+    /// The latest one of an applied file that was declared complete, or from which a later one has removed an entry. A
+    /// continuation of the last file must be newer.
+    pub superseded_time: FileTime,
     /// The last entry of the last complete file.
     pub last_entry: Option<Hash>,
     pub entry_count: u64,
@@ -168,7 +172,7 @@ pub(crate) enum SourceId {
 #[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct ExpiryTimes {
     pub allowlist: BTreeMap<Hash, u64>,
-    /// Those of publications, by expression.
+    /// When the addition or the removal of a published exception is undone, by expression.
     pub exceptions: BTreeMap<String, u64>,
     /// No time in the state of an entry is earlier.
     pub next_entry_time: Option<u64>,

@@ -102,20 +102,29 @@ impl ParsedFile {
         self.rules.is_complete || has_end_marker(&self.ending)
     }
 
-    /// Returns the start of the fault of a file that is not complete.
-    fn describe_incompleteness(&self, difference: FeedDifference) -> Option<String> {
-        let FeedDifference { missing_count, has_last_entry, .. } = difference;
+    /// Returns the start of the fault of a file whose own end shows a cut.
+    fn describe_truncation(&self) -> Option<String> {
         if self.is_declared_complete() {
             None
         } else if let Some(line) = &self.ending.unterminated_line {
             Some(format!("truncated: line {} has no line terminator", line.line))
-        } else if self.ending.lacks_trailer {
-            Some("truncated: the file lacks its trailer or further pages".to_owned())
-        } else if has_last_entry || missing_count <= FEW_ENTRIES || self.rules.is_rolling_window {
-            None
         } else {
-            Some(format!("incomplete: the file lacks {missing_count} entries, with the last one of its predecessor"))
+            self.ending.lacks_trailer.then(|| "truncated: the file lacks its trailer or further pages".to_owned())
         }
+    }
+
+    /// Returns the start of the fault of a file that is not complete.
+    fn describe_incompleteness(&self, difference: FeedDifference) -> Option<String> {
+        let FeedDifference { missing_count, has_last_entry, .. } = difference;
+        let may_be_whole = self.is_declared_complete()
+            || has_last_entry
+            || missing_count <= FEW_ENTRIES
+            || self.rules.is_rolling_window;
+        self.describe_truncation().or_else(|| {
+            (!may_be_whole).then(|| {
+                format!("incomplete: the file lacks {missing_count} entries, with the last one of its predecessor")
+            })
+        })
     }
 }
 
@@ -128,11 +137,16 @@ impl FeedState {
         unix_seconds: u64,
     ) -> Option<&'static str> {
         // An interrupted download has the time of its last write, which is later than that of the complete file.
-        let stamp = match file.describe_incompleteness(difference) {
-            None => ImportStamp { modification_time: self.applied.modification_time, ..self.stamp },
-            Some(_) => self.stamp,
+        // It may also have been applied, so a file that continues the applied one may be older than that.
+        let is_continuation = difference.missing_count == 0
+            && file.ending.last_entry != self.applied.last_entry
+            && file.stamp.modification_time > self.applied.superseded_time;
+        let modification_time = match file.describe_incompleteness(difference) {
+            None if is_continuation => self.applied.superseded_time,
+            None => self.applied.modification_time,
+            Some(_) => self.stamp.modification_time,
         };
-        stamp
+        ImportStamp { modification_time, ..self.stamp }
             .find_outdated_cause(file.stamp, file.predecessor_id.is_some(), unix_seconds)
             .filter(|_| file.content_digest != self.content_digest)
     }
@@ -181,7 +195,10 @@ impl FeedState {
         let (verdict, fault) = match (self.guard_size(file, difference), incompleteness) {
             (Some(hold), _) => hold,
             (None, None) => {
-                self.record_applied_file(file, unix_seconds);
+                if file.describe_truncation().is_none() {
+                    self.record_applied_time(file, difference.missing_count > 0, unix_seconds);
+                }
+                self.record_applied_file(file);
                 return Verdict::Apply;
             }
             (None, Some(cause)) => {
@@ -209,9 +226,11 @@ impl FeedState {
 
     /// Makes `file` the feed's contents, whatever the rules say.
     pub(crate) fn accept_file(&mut self, file: &ParsedFile, unix_seconds: u64) {
-        (self.stamp, self.applied.modification_time) = Default::default();
+        self.stamp = ImportStamp::default();
         self.record_import(file, unix_seconds);
-        self.record_applied_file(file, unix_seconds);
+        let time = self.stamp.modification_time;
+        (self.applied.modification_time, self.applied.superseded_time) = (time, time);
+        self.record_applied_file(file);
     }
 
     /// Ends every hold, and returns since when the feed's file has had the contents of `file`.
@@ -234,17 +253,20 @@ impl FeedState {
         change_time
     }
 
-    fn record_applied_file(&mut self, file: &ParsedFile, unix_seconds: u64) {
-        self.applied = AppliedFile {
-            modification_time: select_latest_time(
-                self.applied.modification_time,
-                file.stamp.modification_time,
-                unix_seconds,
-            ),
-            last_entry: file.ending.last_entry,
-            cancelled_count: file.cancelled_count,
-            ..self.applied
-        };
+    fn record_applied_time(&mut self, file: &ParsedFile, has_removals: bool, unix_seconds: u64) {
+        let applied = &mut self.applied;
+        let time = select_latest_time(applied.modification_time, file.stamp.modification_time, unix_seconds);
+        if file.is_declared_complete() {
+            applied.superseded_time = time;
+        } else if has_removals {
+            applied.superseded_time = applied.modification_time;
+        }
+        applied.modification_time = time;
+    }
+
+    fn record_applied_file(&mut self, file: &ParsedFile) {
+        self.applied =
+            AppliedFile { last_entry: file.ending.last_entry, cancelled_count: file.cancelled_count, ..self.applied };
         self.record_applied_count(file.entry_count);
     }
 

@@ -134,7 +134,11 @@ impl Catalog {
         FeedState {
             id: self.feeds.values().map(|feed| feed.id + 1).max().unwrap_or(0),
             stamp,
-            applied: AppliedFile { modification_time: stamp.modification_time, ..AppliedFile::default() },
+            applied: AppliedFile {
+                modification_time: stamp.modification_time,
+                superseded_time: stamp.modification_time,
+                ..AppliedFile::default()
+            },
             ..FeedState::default()
         }
     }

@@ -72,6 +72,7 @@ impl EarlierFeed {
             entry_count: self.entry_count,
             applied: AppliedFile {
                 modification_time: applied_time,
+                superseded_time: applied_time,
                 last_entry: self.last_entry,
                 entry_count,
                 nonzero_count,

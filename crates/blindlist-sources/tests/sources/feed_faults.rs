@@ -1,6 +1,7 @@
 //! Damaged files, old copies, and the good files that end their faults.
 
 use std::fs;
+use std::time::Duration;
 
 use blindlist_sources::{EditContext, SizeOverrides, Update};
 use blindlist_table::Change;
@@ -169,6 +170,47 @@ fn complete_download_follows_interrupted_ones_although_they_have_later_times() {
         assert_eq!(publisher.get_fault("feed"), "ok", "size={size}");
         publisher.expect_list(&complete);
     }
+}
+
+#[test]
+fn complete_download_follows_a_cut_that_has_applied() {
+    // The first file, which may be absent, and the complete one with its day.
+    for (first, complete, day) in
+        [(0..0, 0..130, 20), (0..120, 0..130, 20), (0..120, 10..130, 20), (0..130, 0..130, 10)]
+    {
+        let complete = format_hosts("a", complete);
+        for size in (complete.len() - 200..complete.len()).step_by(7).chain([complete.len() - 14, complete.len() - 168])
+        {
+            let (publisher, cut) = (Publisher::with_capacity(1000), &complete[..size]);
+            if !first.is_empty() {
+                write_dated_file(&publisher, "feed", &format_hosts("a", first.clone()), 10);
+            }
+            write_dated_file(&publisher, "feed", cut, 30);
+            publisher.advance_clock(Duration::from_hours(2));
+            write_dated_file(&publisher, "feed", &complete, day);
+            // That sequence equals a removal of the last entries, and then an old copy.
+            let is_old_copy = day == 10 && cut.ends_with('\n');
+            assert_eq!(publisher.get_fault("feed").starts_with("outdated"), is_old_copy, "{first:?}, size={size}");
+            publisher.expect_list(if is_old_copy { cut } else { &complete });
+        }
+    }
+}
+
+#[test]
+fn older_file_neither_relists_a_removed_entry_nor_removes_a_later_one() {
+    let publisher = Publisher::new();
+    for (indices, day) in [(0..100, 10), (1..100, 20), (1..101, 30)] {
+        write_dated_file(&publisher, "feed", &format_hosts("a", indices), day);
+    }
+    for (indices, day) in [(0..102, 5), (0..102, 10), (0..101, 15), (0..100, 10), (1..100, 20)] {
+        write_dated_file(&publisher, "feed", &format_hosts("a", indices), day);
+        assert!(publisher.get_fault("feed").starts_with("outdated"), "day={day}");
+        publisher.expect_list(format_hosts("a", 1..101));
+    }
+    // A file with a trailer is no cut, so nothing continues it.
+    write_dated_file(&publisher, "feed", &(format_hosts("a", 1..100) + "# END 99 entries\n"), 50);
+    write_dated_file(&publisher, "feed", &format_hosts("a", 1..101), 40);
+    publisher.expect_list(format_hosts("a", 1..100));
 }
 
 #[test]

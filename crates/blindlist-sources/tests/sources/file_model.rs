@@ -120,9 +120,10 @@ struct FeedModel {
     imported: Option<((Texts, Texts), u64)>,
     last_entry: Option<String>,
     applied_count: usize,
-    /// The latest day of any imported file, and of one that was applied.
+    /// The latest day of any imported file, of a terminated one that was applied, and of one that has lost an entry.
     latest_day: u64,
     applied_day: u64,
+    superseded_day: u64,
     importer: Option<u64>,
     is_rolled_back: bool,
 }
@@ -131,7 +132,6 @@ impl FeedModel {
     fn apply_file(&mut self, file: &File) {
         (self.entries, self.exceptions) = file.get_contents();
         (self.last_entry, self.applied_count) = (file.entries.last().cloned(), file.entries.len());
-        self.applied_day = self.applied_day.max(file.day);
     }
 
     fn record_file(&mut self, file: &File, clock: u64, publisher: u64) -> u64 {
@@ -146,7 +146,11 @@ impl FeedModel {
         let has_last_entry = self.last_entry.as_ref().is_some_and(|entry| entries.contains(entry));
         let is_complete = file.is_terminated && (has_last_entry || missing_count <= 5);
         let is_changed = self.imported.as_ref().is_none_or(|(contents, _)| *contents != file.get_contents());
-        let is_old = file.day < if is_complete { self.applied_day } else { self.latest_day };
+        let is_continuation = is_complete
+            && missing_count == 0
+            && file.entries.last() != self.last_entry.as_ref()
+            && file.day > self.superseded_day;
+        let is_old = !is_continuation && file.day < if is_complete { self.applied_day } else { self.latest_day };
         if self.is_rolled_back || (is_changed && (is_old || is_inherited)) {
             return;
         }
@@ -156,6 +160,10 @@ impl FeedModel {
             return;
         }
         if (is_complete || is_due) && !is_shrunk {
+            if file.is_terminated {
+                self.superseded_day = if missing_count > 0 { self.applied_day } else { self.superseded_day };
+                self.applied_day = self.applied_day.max(file.day);
+            }
             return self.apply_file(file);
         }
         entries.retain(|entry| file.is_terminated || Some(entry) != file.entries.last());
@@ -216,12 +224,19 @@ impl Model {
         let result = publisher.watcher.accept_feed(FEED_NAMES[index], EditContext::default());
         assert_eq!(result.is_ok(), feed.exists || file.is_some(), "{result:?}");
         if let Some((file, _)) = file {
-            (feed.latest_day, feed.applied_day, feed.is_rolled_back) = (0, 0, false);
+            (feed.latest_day, feed.applied_day, feed.superseded_day) = (0, file.day, file.day);
+            feed.is_rolled_back = false;
             feed.record_file(file, self.clock, self.publisher);
             feed.apply_file(file);
         } else {
             let (latest_day, importer) = (feed.latest_day, feed.importer);
-            *feed = FeedModel { latest_day, applied_day: latest_day, importer, ..FeedModel::default() };
+            *feed = FeedModel {
+                latest_day,
+                applied_day: latest_day,
+                superseded_day: latest_day,
+                importer,
+                ..FeedModel::default()
+            };
         }
     }
 
