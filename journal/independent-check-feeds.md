@@ -1,0 +1,60 @@
+# Independent check of imports and feeds
+
+A model that had written none of this code used it as a list maintainer would, on local clusters with servers on loopback. The expected results are model-labelled.
+
+## Fixed
+
+### An expiry ended the permanent statement below it
+
+An entry had one manual statement, which `publish --update --expires-in` replaced and its expiry removed. So a published entry vanished if a temporary update repeated it, and a temporary delete of one was permanent.
+A permanent delete of a feed's entry, and a published exception, were lost likewise. The authors' tests had only feeds below the update.
+
+The entry now keeps the earlier statement as one more trailing part of its value, which only such entries have. A replacement, or a feed's adoption of a first-list entry, ends it as it would without the update.
+The expiry of an exception undoes its addition or its removal. Tests: `expired_update_restores_*` in `decisions.rs`.
+
+### The complete download after a cut stayed `outdated` (bug 1083)
+
+`curl -R` and `wget` leave an interrupted file with the time of its last write, and give a complete one the server's time. Both tools gave these counts of listed entries, after a cut and then the complete download.
+The second and third columns of results had `removal_delay = "1s"` in the rows that need it.
+
+| Cut | Expected | 384b76a | Before the fix | Now |
+|---|---|---|---|---|
+| At a line end, after the former last entry | 700 | 700 | 550 | 700 |
+| At a line end of the first download | 700 | 700 | 550 | 700 |
+| Within a line of a new version, until the delay ends | 700 | 700 | 450, and the partial line | 700 |
+| The same, of an unchanged version | 700 | 700 | 650, and the partial line | 700 |
+| At a line end within the last five entries, unchanged version | 700 | 697 | 697 | 697 |
+| At a line end within trailing `@@` rules, unchanged version | 680 | 698 | 698 | 698 |
+
+The third and fourth rows were not known. They need no line end, and contradicted the documented rule, since a file that applied after the delay counted as the last complete one.
+
+| Option | Verdict |
+|---|---|
+| Ignore a time that equals the file's change time | It guesses how the file was written, and fails after a rename. A restored backup would undo every edit in place. |
+| Compare with the last file but one | A lagging mirror then removes newer entries. |
+| Accept an older file that lacks no entry | My first fix. A publisher that took over again applied its old download, and relisted 10 withdrawn entries in each of six feeds. |
+| Accept it only if it also has another last entry, is newer than every file that has lost one, and follows a file that may be a cut | Chosen. It needs one more time for each feed. A truncated file advances neither time. |
+
+The cost: if an edit removes only the last entries of a plain file, an older version that was never imported relists them. So does a restored copy after an edit that leaves no final newline.
+
+`confirmed_cut_outdates_download.py` and the variant `--appended` of `complete_download_stays_outdated.py` are back, without an expected failure. `file_model.rs` has the new rule.
+
+## Still open
+
+- The last two rows above. Files and times equal those of a removal that an old copy follows. The feed has a fault until the server's next version.
+- Entries that pass their STIX `valid_until` stay listed, with the fault `shrunk`, if they are over half of their feed (15 of 20 stayed; 3 of 20 ended).
+- A feed without a final newline, or whose last entry leaves with five others, removes nothing while it changes more often than `removal_delay`. Its fault names the setting.
+- A new `url` whose `Last-Modified` precedes the last import is `outdated` until it changes. A response with `Content-Encoding: gzip` and a length, or with `Chunked` in capitals, does not count as whole.
+- **Bug 314 has no simple exact form.** A record is a hash, so a deep wildcard matches only if every lookup tries every parent domain with every directory. That removes the bound of 30 expressions, lets a page's
+  author choose how many prefilter matches and slots a check takes, and departs from the Safe Browsing vectors. Listing the nearest parent would block sites that no source names. This was not built or measured.
+
+## What held
+
+| Test | Result |
+|---|---|
+| The single-file cases of feeds, misreads, tables and sources as watched files: unchanged, with BOM and CRLF, as UTF-16, and as gzipped big-endian UTF-16 | The four forms give the same entries. Every refusal is a permitted one. One sample's unterminated last line waits for the delay. Exceptions were checked separately. |
+| The five watched pairs, and the two spellings of `allow` | As expected, except the pair that needs its permitted setting |
+| `sep=;` in Windows-1252, CR line ends, a BOM between concatenated files, cut UTF-16, UTF-16 without a BOM, a tail of zeros | Imported correctly, held, or refused with the cause |
+| HTTPS with a private authority: an unknown issuer, a redirect, one to HTTP, cut bodies, chunks and gzip, error pages, 204, 503, a failover and its reverse | No failed download changed the list, and the log had no token. |
+| `@@` rules and `allow` of a page, through `check`; `rollback` of one feed and of the list, with a restart | As documented |
+| Four changing feeds with 20,000 entries, cuts, manual changes, SIGKILL during imports, failovers, and an upgrade from 384b76a, against a model | Nine rounds before the fixes: `export` differed by one manual entry in each of two runs, which had temporary updates. |
