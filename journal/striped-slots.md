@@ -53,8 +53,14 @@ a delta of 2.4 KB after 115 s with stripes, in three updates of three, and the l
 | Variable-length sizes and offsets in chunk headers | 12 |
 | Receipts that do not repeat the version | 11 |
 
+## Checking a shorter result
+
+The simulator first accepted any nonempty prefix of the matches, so a client that always stopped at the first record would have passed. It now accepts one only if the check
+has expired or met a new version, and the planted bug `first-record-ends-check` tests that. The first attempt required a version newer than the answer's, and failed: a check that restarts on the
+newest version collects only its most specific record, since the client is sure of only four slots on it.
+
 ## Open
 
 - `plan --stripes 4` uses the constants that were measured with whole records. For 40M clients it finds the sending thread of a worker to be the limit, not the scan.
-- `replay`'s checker expects every match, so it reports a result that lacks a less specific match as wrong. `load` and the simulator accept that with stripes.
+- `replay`'s checker expects every match, so it reports a result that lacks a less specific match as wrong. `load` accepts that with stripes, whatever the cause.
 - A running deployment cannot change its stripes, since that is a new link profile.

@@ -53,6 +53,10 @@ check_planted_bug chunks-of-two-versions blindlist-client/src/queue/details.rs \
     'self.0.extract_if(.., |detail| !keeps_sent || detail.get_unsent_chunks() != 0).collect()' \
     '{ self.0.iter_mut().for_each(|detail| detail.lookup.version += 1); Vec::new() }' \
     striped_answers 'promise: ExactAnswers'
+check_planted_bug first-record-ends-check blindlist-client/src/queue/delivery.rs \
+    'check.report_first_match(now, version);' \
+    'check.report_first_match(now, version); self.answer_with_whole_records(now, waiter.check_serial, version);' \
+    striped_slots_of_busy 'promise: ExactAnswers'
 check_planted_bug check-never-expires blindlist-client/src/queue/deferred.rs \
     'self.expire_checks(now);' '' \
     too_few_workers 'promise: Overload'

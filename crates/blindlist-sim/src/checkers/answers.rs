@@ -43,12 +43,22 @@ pub(super) fn find_matches(ledger: &Ledger, url: &str, version: u64) -> Result<V
     Ok(list_uncancelled_expressions(list, url).into_iter().filter_map(find_match).collect())
 }
 
-/// Compares the `matches` of `url` with the contents of `version`. With stripes, the least specific ones may be missing.
-pub(crate) fn check_answer(ledger: &Ledger, url: &str, version: u64, matches: &[Match]) -> Result<(), String> {
+/// Compares the `matches` of `check` with the contents of `version`.
+///
+/// With stripes, the least specific ones may be missing if the check `is_expired` or has met a new version.
+pub(crate) fn check_answer(
+    ledger: &Ledger,
+    check: &PendingCheck,
+    version: u64,
+    matches: &[Match],
+    is_expired: bool,
+) -> Result<(), String> {
+    let url = &check.url;
     let expected = find_matches(ledger, url, version)?;
     let is_striped =
         ledger.get_version(version).is_some_and(|saved| saved.manifest().get_roots(Stripe::new(4, 0)).is_some());
-    if matches == expected || is_striped && !matches.is_empty() && expected.starts_with(matches) {
+    let allows_prefix = is_striped && (is_expired || check.version_number != Some(ledger.get_newest_number()));
+    if matches == expected || allows_prefix && !matches.is_empty() && expected.starts_with(matches) {
         Ok(())
     } else {
         Err(format!("{url} in version {version} gave {matches:?}; expected {expected:?}"))

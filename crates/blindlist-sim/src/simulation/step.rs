@@ -172,9 +172,12 @@ impl Simulation {
                 );
             }
         };
+        // The client's clock may run faster than the simulation's.
+        let is_expired = (self.cluster.get_client(check.client))
+            .is_none_or(|client| time - check.submit_time >= client.checker.get_check_timeout().mul_f64(0.98));
         self.require_promise(
             Promise::ExactAnswers,
-            checkers::check_answer(&self.ledger, &check.url, version, matches),
+            checkers::check_answer(&self.ledger, check, version, matches, is_expired),
         )?;
         self.check_freshness(version, time)?;
         let order = self.version_order.check_version(check, version);
