@@ -127,6 +127,8 @@ One file for each key decision: the problem, the options with their numbers, wha
 - [The traffic audit: from packets to ticks](runtime-audit.md)
 - [The deterministic simulator](simulator.md)
 - [Overlapping the steps of CI](ci-phases.md)
+- [One queue for CI](ci-queue.md)
+- [Second reading of the tests that 0.3.0 deleted or changed](test-changes-0.3.0.md)
 
 ## Bugs
 

@@ -52,3 +52,6 @@ which a striped slot does not have. With a tick of at most 1 s, Safe Browsing st
 | `scenarios/checker/history_rules.py`, "an early record" | It compares the expression and the type | The event has no detail |
 
 The fixtures of format 1 are unchanged.
+
+The catch-ups in docs/prefilter.md were measured with format 1, and have not been repeated. The test of `plan`'s model failed against them, at 1.15 times the measured bytes,
+since the model now counts two more bits for each member. It now evaluates the model at the measured width of 46 bits, with the same tolerance.

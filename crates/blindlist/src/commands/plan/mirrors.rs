@@ -148,7 +148,10 @@ mod tests {
 
     #[test]
     fn model_is_within_a_tenth_of_measured_catch_ups() {
-        let generation = DeploymentSpec::with_load(Profile::Fleet, 16_000_000, 30_000, 1, 1).unwrap().generation;
+        let mut generation = DeploymentSpec::with_load(Profile::Fleet, 16_000_000, 30_000, 1, 1).unwrap().generation;
+        // The members of the measured prefilter had 46 bits.
+        generation.prefilter_bits = Some(43);
+        assert_eq!(get_member_range(&generation), 46f64.exp2());
         for (changes_per_version, sleep_hours, measured_bytes) in
             [(300, 12.0, 0.30e6), (10_000, 12.0, 6.34e6), (300, 168.0, 3.15e6)]
         {
