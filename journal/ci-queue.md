@@ -80,3 +80,13 @@ The packaged builds have opt-level 1, and Clippy's build scripts opt-level 0.
 
 Striped slots affected two planted bugs. `priority-follows-lookup` was no longer a bug, since an idle client's list of lookups is not empty, so it now tests for a real lookup.
 **Weaker:** `unverified-subtable` no longer causes a wrong answer in its test. It now has to fail that test's assertion that no altered share is verified (3,628 were). Six other tests of wrong shares pass with it.
+
+## Failures of the first whole run
+
+It had 20 CPUs, beside other work.
+
+| Job | Failure | Change |
+|---|---|---|
+| `upgrade_cluster_directory.sh 302496a reference` | One check, against 80 processes on two shared CPUs, returned no detail. The script did not print the result, so a refusal is inferred | It waits for an answer, like its other checks, and compares the first one |
+| `checks/extension chromium faults lookups` | With 70 frames on two saturated CPUs, the extension heard nothing for 5 s, and blocked the listed page as "did not answer" | Four CPUs for the shard |
+| `checks/extension firefox faults lookups` | An unlisted page did not load within 30 s. The cause is not established | The same |

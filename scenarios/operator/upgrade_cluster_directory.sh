@@ -18,6 +18,7 @@ case $2 in
 esac
 is_first_release() { [[ $commit == da2446a ]]; }
 check_url() { blindlist check --json --dir run "$1" 2>&1; }
+fetch_answer() { check_url "$1" >result.json; jq -e '.status != "refused"' result.json >/dev/null; }
 expect_status() { wait_until 90 has_status "$1" "$2" || report_bug "$1 is not $2: $(check_url "$1")"; }
 export_versions() {
     for operator in a b; do
@@ -43,7 +44,8 @@ export_versions >expected.jsonl
 select_release "$BLINDLIST_BIN"
 blindlist cluster up --dir run || report_bug "the cluster does not start"
 export_versions | cmp - expected.jsonl || report_bug "a saved version has changed"
-[[ $(check_url a.example/x | jq -r '.matches[0].detail') == é ]] || report_bug "the detail is lost"
+wait_until 90 fetch_answer a.example/x || report_bug "a.example/x is refused: $(<result.json)"
+[[ $(jq -r '.matches[0].detail' result.json) == é ]] || report_bug "the detail is lost: $(<result.json)"
 expect_status c.example not_listed
 blindlist publish --dir run --update <(printf 'c.example\nfeed-2.example\n') || report_bug "publish fails"
 expect_status c.example listed
