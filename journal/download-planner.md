@@ -23,6 +23,18 @@ These were compared by calculation. The property test measures the bound: three 
 **Cost.** The bound is for each file, source, process and network. For a 1 MB snapshot it is 15 MB on the first day, where the budget allowed 3 MB. A large delta that is interrupted twice waits
 17 minutes for each MB of the second attempt.
 
+**No daily total.** A [review](test-changes-0.3.0.md) found that each wake may waste two snapshots at each source. That stays, because each limit that we considered breaks another goal:
+
+| Option | Why not |
+|---|---|
+| One total for all files, across networks | It is the budget: one damaged file, or one network that cuts transfers, keeps intact files out (867, 2021) |
+| Keep each file's backoff across networks | A mirror chooses which files a device omits, which is a mark of many bits |
+| Keep only whether the last network wasted bytes, and then omit the immediate retry | Halves the waste and bounds nothing. It is also a mark of one bit |
+| Limit attempts by the number of wakes, which no mirror chooses | Delays healthy devices, which need deltas after each wake |
+
+Any total must make the requests on one network depend on a mirror's answers on another. `each_network_has_its_own_byte_bound_…` asserts the bound for two sources, and that the first round on a
+new network does not depend on the length of earlier failures. Only the count of verified chunks crosses networks, as before.
+
 ## Published directories (bugs 905, 2020 and 1481)
 
 A client that reached neither operator fell back to its stored directories, whose addresses showed when it was last online (905). It could not tell an outage from removed frontends,

@@ -1,5 +1,7 @@
 //! Real web servers that misbehave, and state directories that the client has not written.
 
+mod network_changes;
+
 use std::fs::{self, File, Permissions};
 use std::io::{BufRead, BufReader, Read, Write};
 use std::net::{TcpListener, TcpStream, UdpSocket};
