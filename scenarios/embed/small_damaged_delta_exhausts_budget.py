@@ -71,7 +71,8 @@ def test_damaged_delta(directory: str) -> bool:
         agent.start_process()
     is_current = wait_until(
         lambda: agent.is_protected() and agent.check_url("http://a.b.unlisted.test/c/d").get("version", 0) >= version,
-        900 if IS_HTTP else 20,
+        # A repaired file waits for its own backoff, and another file only for the next round.
+        (900 if IS_REPAIRED else 100) if IS_HTTP else 20,
     )
     print_log(agent.get_status(), agent.check_url("http://www.first-7.test/account/login?next=1"))
     print(agent.read_log()[-700:])

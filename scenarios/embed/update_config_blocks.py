@@ -1,24 +1,30 @@
 """CLI5, CLI8: blindlist_update_config does not block, and a fetcher may wait for any thread but the one that stops the client.
 
 If start_fetch waits for a mutex that the caller of blindlist_update_config holds, the call must still return.
+Its file has a newer directory, since the client ignores an equal one.
 --control releases the mutex before the call.
 """
 
 import ctypes
+import shutil
 import threading
 
-from common import IS_CONTROL, LIBRARY, Client, Cluster, Fetcher, StartFetch, print_log, run_test, wait_until
+from common import IS_CONTROL, LIBRARY, Client, Deployment, Fetcher, StartFetch, print_log, run_test, wait_until
 
 
 def test_update(directory):
-    cluster = Cluster(f"{directory}/g1")
+    deployment = Deployment(f"{directory}/deployment")
+    shutil.copy(deployment.client_file, old_file := f"{directory}/client.toml")
+    # "Renew" of docs/keys.md.
+    deployment.run_script("sign_offline a; send_files a a-directory.toml; update_parties")
+    assert open(old_file).read() != open(deployment.client_file).read()
     network_mutex, is_fetch_waiting = threading.Lock(), threading.Event()
 
     def start_fetch(context, request, fetch):
         is_fetch_waiting.set()
         with network_mutex:
             path, fetch = (
-                request.contents.url.decode().replace("http://mirror.invalid", directory),
+                request.contents.url.decode().replace("http://mirror.invalid", deployment.filter_directory),
                 ctypes.c_void_p(fetch),
             )
             body = open(path, "rb").read()
@@ -29,13 +35,12 @@ def test_update(directory):
     def update_during_fetch():
         with network_mutex:
             fetcher = Fetcher(None, StartFetch(start_fetch))
-            clients.append(
-                Client(cluster.client_file, ["http://mirror.invalid/g{generation}/filters"], fetcher=fetcher)
-            )
+            clients.append(Client(old_file, ["http://mirror.invalid"], fetcher=fetcher))
             assert is_fetch_waiting.wait(10)
             if not IS_CONTROL:
-                clients[0].update_config(cluster.client_file)
-        clients[0].update_config(cluster.client_file)
+                clients[0].update_config(deployment.client_file)
+        if IS_CONTROL:
+            clients[0].update_config(deployment.client_file)
 
     clients = []
     thread = threading.Thread(target=update_during_fetch, daemon=True)

@@ -13,7 +13,9 @@ from pathlib import Path
 
 from common import IS_CONTROL, REPLICAS, Cluster, log_message, run_checked, run_test, wait_until
 
-ROLLBACK_COUNT = 5
+IS_UNDECLARED = "--undeclared" in sys.argv
+# The race of bug 783 needs an undeclared rollback and showed in one of five, so 20 miss it with a probability of 1%.
+ROLLBACK_COUNT = 20 if IS_UNDECLARED else 5
 
 
 def run_scenario(root: Path) -> str | None:
@@ -52,7 +54,7 @@ def run_scenario(root: Path) -> str | None:
         for name in REPLICAS:
             cluster.erase_data(name)
             shutil.copytree(root / "copies" / name, cluster.get_data_directory(name), dirs_exist_ok=True)
-        if "--undeclared" in sys.argv:
+        if IS_UNDECLARED:
             start_replicas()
             result = cluster.run_update({"marker.example": "undeclared"})
             if result.returncode == 0:

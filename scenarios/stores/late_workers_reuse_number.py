@@ -30,6 +30,19 @@ def run_scenario(root: Path) -> str | None:
     def check_marker() -> dict:
         return cluster.check_hosts("marker.example")[0]
 
+    def wait_for_rollback_refusal(version: int, detail: str) -> str | None:
+        """Describes the first answer until then that is neither a refusal nor `detail` from `version`."""
+        deadline = time.monotonic() + 20
+        while time.monotonic() < deadline:
+            answer = check_marker()
+            if "no restore is declared" in answer.get("reason", ""):
+                break
+            details = [match["detail"] for match in answer["matches"]]
+            if answer["status"] != "refused" and (answer["version"], details) != (version, [detail]):
+                return f"after the rollback from version {version}, the agent answers {answer}"
+            time.sleep(0.1)
+        return None
+
     time.sleep(1)
     stop_servers()
     shutil.copytree(cluster.directory / "data", root / "copies", ignore=shutil.ignore_patterns("agent"))
@@ -52,7 +65,8 @@ def run_scenario(root: Path) -> str | None:
         shutil.rmtree(cluster.directory / "filters", ignore_errors=True)
         if "--undeclared" in sys.argv:
             start_servers()
-            wait_until(lambda: "no restore is declared" in check_marker().get("reason", ""), 20)
+            if violation := wait_for_rollback_refusal(highest_version, f"start {index}, row 2"):
+                return violation
             for row in range(8):
                 version = cluster.publish_update({"marker.example": f"undeclared {row}"})
                 time.sleep(0.5)

@@ -50,7 +50,7 @@ def run_scenario(root):
     if not IS_CONTROL:
         shutil.copytree(root / "old-disk", cluster.get_data_directory(RETURNING), dirs_exist_ok=True)
     cluster.start_node(RETURNING)
-    time.sleep(15)
+    time.sleep(25)
     answer = get_answer()
     result = cluster.run_update({"later.example": "later"}, "publisher-0" if IS_STORE else RETURNING, 15)
     log_message(
