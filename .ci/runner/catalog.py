@@ -100,7 +100,8 @@ def list_cargo_jobs() -> Iterator[Job]:
     profile = ["--config=profile.dev.opt-level=0", "--config=profile.dev.debug=0"]
     yield Job("clippy", [*clippy, *profile, "--", "-D", "warnings"], CpuClass.BACKGROUND)
     yield Job("planted-bugs", ["crates/blindlist-sim/planted/run.sh"], CpuClass.BACKGROUND)
-    yield Job("tests/disk", [*CARGO_TEST, "--test", "disk_and_jobs"], CpuClass.SHARED, ["build"], uses_disk=True)
+    yield Job("tests/disk", [*CARGO_TEST, "--test", "disk_and_jobs"], CpuClass.SHARED, ["build"])
+    yield Job("tests/disk/client", [*CARGO_TEST, "--lib", "system::tests"], CpuClass.SHARED, ["build"])
     # The public URL vectors are not part of the repository.
     cases_directory = (REPOSITORY / os.environ.get("BLINDLIST_CASES_DIRECTORY", "../shared/cases")).resolve()
     command = ["env", f"BLINDLIST_CASES_DIRECTORY={cases_directory}", *CARGO_TEST, "--test", "public_vectors"]
@@ -114,6 +115,7 @@ def configure_jobs(jobs: list[Job]) -> list[Job]:
     """Applies the classes of .ci/jobs.toml and the recorded durations."""
     durations = read_durations(DURATIONS_PATH)
     for job in jobs:
+        job.uses_disk = matches_any(job.name, CONFIG["uses_disk"])
         for pattern, cpu_count in CONFIG["exclusive"].items():
             if matches_any(job.name, [pattern]):
                 job.cpu_class, job.cpu_count = CpuClass.EXCLUSIVE, max(job.cpu_count, cpu_count)

@@ -1,6 +1,6 @@
 //! The real disk and executor.
 
-use std::io::ErrorKind;
+use std::io::{ErrorKind, Write};
 use std::sync::mpsc::channel;
 
 use blindlist_runtime::{Disk, Executor, FileDisk, Priority, ThreadExecutor};
@@ -51,4 +51,16 @@ fn public_disk_lets_other_users_read_its_files_but_no_foreign_ones() {
     FileDisk::open_public(&directory, |name| name == "old").unwrap().save_file("new", &[b"contents"]).unwrap();
     let get_mode = |name| fs::metadata(directory.path().join(name)).unwrap().permissions().mode() & 0o777;
     assert_eq!([".", "old", "new", "foreign"].map(get_mode), [0o755, 0o644, 0o644, 0o640]);
+}
+
+#[test]
+fn page_cache_read_fills_the_whole_buffer_or_fails() {
+    let (mut file, mut buffer) = (tempfile::tempfile().unwrap(), [0; 4]);
+    file.write_all(b"0123456789").unwrap();
+    match blindlist_runtime::read_page_cache(&file, 3, &mut buffer) {
+        // Other systems have no such read, and neither has tmpfs. The CI job `tests/disk` uses a disk.
+        Err(error) if error.kind() == ErrorKind::Unsupported || !cfg!(target_os = "linux") => {}
+        result => assert_eq!((result.ok(), &buffer), (Some(()), b"3456")),
+    }
+    blindlist_runtime::read_page_cache(&file, 7, &mut buffer).unwrap_err();
 }
