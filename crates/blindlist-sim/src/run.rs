@@ -1,6 +1,6 @@
 //! One whole run from one seed, and many runs in parallel.
 
-use std::ops::{ControlFlow, Range};
+use std::ops::ControlFlow;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Mutex;
 use std::thread;
@@ -27,10 +27,18 @@ pub struct SeedFailure {
     pub reason: String,
 }
 
-/// Runs the topology, workload and fault schedule of `seed`.
-///
-/// One in eight seeds is run again with idle clients, and everything observable must be identical in both runs.
-pub fn run_seed(seed: u64) -> Result<Statistics, Violation> {
+/// What a seed determines before its run starts.
+pub struct SeedPlan {
+    /// The family of its faults.
+    pub schedule: Schedule,
+    /// Its topology and workload.
+    pub parameters: Parameters,
+    has_idle_run: bool,
+    run_seed: u64,
+}
+
+/// Draws the plan of `seed` without running it.
+pub fn draw_seed_plan(seed: u64) -> SeedPlan {
     let mut random = SeededRandom::new(seed);
     let mut schedule = choose(
         &mut random,
@@ -49,7 +57,6 @@ pub fn run_seed(seed: u64) -> Result<Statistics, Violation> {
     parameters.is_intercepted = schedule == Schedule::Malicious || (has_idle_run && random.next_below(2) == 0);
     let run_seed = random.next_u64();
     // These are drawn last, so that the other seeds keep their runs.
-    let is_pool = |parameters: &Parameters| parameters.spec.settings.get_assignment().is_pool();
     parameters.draw_clients(&mut random);
     if schedule != Schedule::Malicious && random.next_below(if is_pool(&parameters) { 4 } else { 24 }) == 0 {
         schedule = Schedule::SingleWorker;
@@ -67,6 +74,18 @@ pub fn run_seed(seed: u64) -> Result<Statistics, Violation> {
     if parameters.spec.generation.get_slot_kind() == SlotKind::Located && random.next_below(2) == 0 {
         parameters.use_stripes();
     }
+    SeedPlan { schedule, parameters, has_idle_run, run_seed }
+}
+
+fn is_pool(parameters: &Parameters) -> bool {
+    parameters.spec.settings.get_assignment().is_pool()
+}
+
+/// Runs the topology, workload and fault schedule of `seed`.
+///
+/// One in eight seeds is run again with idle clients, and everything observable must be identical in both runs.
+pub fn run_seed(seed: u64) -> Result<Statistics, Violation> {
+    let SeedPlan { schedule, parameters, has_idle_run, run_seed } = draw_seed_plan(seed);
     tracing::info!("{schedule:?} schedule with {parameters:?}");
     let slot_kind = parameters.spec.generation.get_slot_kind();
     let cell_kind = if is_pool(&parameters) { "pool" } else { "coded cell" };
@@ -140,15 +159,15 @@ fn run_schedule(seed: u64, parameters: Parameters, schedule: Schedule) -> Result
 ///
 /// No further seed starts once `report_failure` has returned `Break`.
 pub fn run_seeds(
-    seeds: Range<u64>,
+    seeds: impl Iterator<Item = u64> + Send,
     thread_count: usize,
     report_failure: impl Fn(SeedFailure) -> ControlFlow<()> + Sync,
 ) -> Statistics {
-    let (seeds, total) = (Mutex::new(seeds), Mutex::new(Statistics::default()));
-    let take_seed = || lock(&seeds).next();
+    let (seeds, total) = (Mutex::new(Some(seeds)), Mutex::new(Statistics::default()));
+    let take_seed = || lock(&seeds).as_mut()?.next();
     let report_failure = |failure| {
         if report_failure(failure).is_break() {
-            *lock(&seeds) = 0..0;
+            *lock(&seeds) = None;
         }
     };
     let run_remaining_seeds = || {

@@ -1,16 +1,17 @@
 //! P2 for provisional results: each is true of the prefilter or version behind it, and none is left out.
 
 use blindlist_client::{CheckResult, CheckUpdate, ThreatType};
+use blindlist_protocol::LinkProfile;
 use blindlist_url::hash_expression;
 
-use super::answers::{find_matches, list_uncancelled_expressions};
+use super::answers::{check_freshness, find_matches, list_uncancelled_expressions};
 use crate::ledger::Ledger;
-use crate::workload::{PendingCheck, list_url_expressions};
+use crate::workload::{PendingCheck, ProvisionalUpdate, list_url_expressions};
 
-/// Checks the provisional updates of a finished `check`. The generation's prefilter has prefixes of `prefix_bits`.
+/// Checks the provisional updates of a finished `check`.
 pub(crate) fn check_provisional_results(
     ledger: &Ledger,
-    prefix_bits: Option<u8>,
+    profile: &LinkProfile,
     check: &PendingCheck,
     result: &CheckResult,
 ) -> Result<(), String> {
@@ -29,14 +30,14 @@ pub(crate) fn check_provisional_results(
             require(index + 1 == updates.len(), "had a provisional result after its first match")?;
         } else if updates.len() == 1
             && matches!(result, CheckResult::Refused { .. })
-            && provisional.threat_type.is_some_and(|threat_type| has_record(ledger, url, threat_type))
+            && may_have_found_record(ledger, profile, check, provisional)
         {
             // The check has found a record, and was refused before it had ruled out an exception.
         } else {
             // The prefilter may have advanced between the submission and the update.
             let filter_numbers = || check.filter_number.into_iter().chain(provisional.filter_number);
             let numbers = filter_numbers().min().unwrap_or(0)..=filter_numbers().max().unwrap_or(0);
-            let list_types = |number| list_prefix_types(ledger, url, number, prefix_bits);
+            let list_types = |number| list_prefix_types(ledger, url, number, profile.prefilter_bits);
             let threat_types = Vec::from_iter(ledger.iter_numbers(numbers).flat_map(list_types));
             require(index == 0 && !threat_types.is_empty(), "was suspected without a match of its prefilter")?;
             let has_type = provisional.threat_type.is_some_and(|threat_type| threat_types.contains(&threat_type));
@@ -76,13 +77,23 @@ pub(crate) fn check_provisional_results(
     }
 }
 
-/// Returns whether any version has a record of `threat_type` for an expression of `url`.
-fn has_record(ledger: &Ledger, url: &str, threat_type: ThreatType) -> bool {
-    let hashes = Vec::from_iter(list_url_expressions(url).iter().map(|text| hash_expression(text)));
-    let lists = ledger.iter_numbers(..).filter_map(|number| ledger.get_list(number));
-    lists
-        .flat_map(|list| hashes.iter().filter_map(|hash| list.get(hash)))
-        .any(|record| record.threat_type() == Some(threat_type))
+/// Returns whether `check` may have found a record with the threat type of `provisional` before it knew the exceptions.
+///
+/// The record's version must have been fresh during the check, and not that of the prefilter, which has the exceptions.
+fn may_have_found_record(
+    ledger: &Ledger,
+    profile: &LinkProfile,
+    check: &PendingCheck,
+    provisional: &ProvisionalUpdate,
+) -> bool {
+    let hashes = Vec::from_iter(list_url_expressions(&check.url).iter().map(|text| hash_expression(text)));
+    ledger
+        .iter_numbers(..)
+        .filter(|&number| check_freshness(ledger, number, check.submit_time, profile.freshness()).is_ok())
+        .filter(|&number| [check.filter_number, provisional.filter_number] != [Some(number); 2])
+        .filter_map(|number| ledger.get_list(number))
+        .flat_map(|list| hashes.iter().filter_map(|hash| list.get(hash)?.threat_type()))
+        .any(|threat_type| provisional.threat_type == Some(threat_type))
 }
 
 /// Returns the threat type that the prefilter of the version `number` has for each uncancelled expression of `url`.

@@ -154,10 +154,9 @@ impl Simulation {
     }
 
     fn check_result(&mut self, check: &PendingCheck, result: &CheckResult, time: Time) -> Result<(), Violation> {
-        let prefix_bits = self.cluster.link_profile().prefilter_bits;
         self.require_promise(
             Promise::ExactAnswers,
-            checkers::check_provisional_results(&self.ledger, prefix_bits, check, result),
+            checkers::check_provisional_results(&self.ledger, self.cluster.link_profile(), check, result),
         )?;
         self.statistics.add_count("provisional results", check.provisional_updates.len() as u64);
         let (version, matches, name) = match result {

@@ -3,15 +3,22 @@
 use std::ops::ControlFlow;
 use std::sync::Mutex;
 
-use blindlist_sim::{run_seed, run_seeds};
+use blindlist_sim::{Schedule, draw_seed_plan, run_seed, run_seeds};
 
 const SEED_COUNT: u64 = 240;
+/// `Restores` takes half of the seeds of `Replication`, which gets this many later ones instead.
+const EXTRA_REPLICATION_SEED_COUNT: usize = 34;
+
+fn list_seeds() -> impl Iterator<Item = u64> {
+    let replication_seeds = (SEED_COUNT..).filter(|&seed| draw_seed_plan(seed).schedule == Schedule::Replication);
+    (0..SEED_COUNT).chain(replication_seeds.take(EXTRA_REPLICATION_SEED_COUNT))
+}
 
 #[test]
 fn every_seed_keeps_every_promise() {
     let failures = Mutex::new(Vec::new());
     let thread_count = std::thread::available_parallelism().map_or(1, usize::from);
-    let statistics = run_seeds(0..SEED_COUNT, thread_count, |failure| {
+    let statistics = run_seeds(list_seeds(), thread_count, |failure| {
         failures.lock().unwrap().push(failure.to_string());
         ControlFlow::Break(())
     });
@@ -32,6 +39,11 @@ fn every_seed_keeps_every_promise() {
         ("seeds with Located slots and a pool", 30),
         ("seeds with Paired slots and a pool", 10),
         ("seeds SingleWorker", 15),
+        ("seeds Replication", 55),
+        ("seeds Restores", 20),
+        ("restores", 40),
+        ("seeds with stripes", 25),
+        ("seeds with resizes", 40),
         ("seeds with a 30 s tick", 3),
         ("seeds with hundreds of clients", 3),
         ("seeds with misbehaving sessions", 25),
