@@ -67,6 +67,8 @@ export async function resetBrowser() {
   });
   listFiles().forEach((name) => fs.rmSync(join(DOWNLOAD_DIRECTORY, name), { force: true }));
   site.stallsDownloads = false;
+  site.supportsRanges = true;
+  site.redirects.clear();
   site.requests.length = proxy.checks.length = 0;
 }
 

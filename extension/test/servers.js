@@ -19,6 +19,10 @@ export class Site {
   requests = [];
   /** Whether downloads stop at half their size. */
   stallsDownloads = false;
+  /** Without ranges, a resumed download starts again. */
+  supportsRanges = true;
+  /** Further redirects, from a host and path to a URL. */
+  redirects = new Map();
   delayMs = 0;
 
   constructor() {
@@ -45,7 +49,8 @@ export class Site {
     this.#recordRequest(request, await text(request).catch(() => "(aborted)"));
     if (this.delayMs) await sleep(this.delayMs);
     const { pathname, searchParams } = new URL(request.url, "http://site.test");
-    if (searchParams.has("redirect")) return response.writeHead(307, { location: searchParams.get("redirect") }).end();
+    const location = searchParams.get("redirect") ?? this.redirects.get(request.headers.host + pathname);
+    if (location !== undefined) return response.writeHead(307, { location }).end();
     if (searchParams.has("empty")) return response.writeHead(204).end();
     if (pathname.endsWith(".txt")) return this.#sendFile(request, response);
     if (searchParams.has("sandbox")) response.setHeader("content-security-policy", "sandbox allow-scripts");
@@ -55,13 +60,12 @@ export class Site {
   }
 
   #sendFile(request, response) {
-    const offset = Number(/bytes=(\d+)/.exec(request.headers.range)?.[1] ?? 0);
+    const offset = this.supportsRanges ? Number(/bytes=(\d+)/.exec(request.headers.range)?.[1] ?? 0) : 0;
     response.writeHead(offset ? 206 : 200, {
       "content-type": "application/octet-stream",
       "content-disposition": "attachment",
       "content-length": FILE_SIZE - offset,
-      "accept-ranges": "bytes",
-      etag: '"1"',
+      ...(this.supportsRanges && { "accept-ranges": "bytes", etag: '"1"' }),
       ...(offset && { "content-range": `bytes ${offset}-${FILE_SIZE - 1}/${FILE_SIZE}` }),
     });
     if (this.stallsDownloads) response.write(Buffer.alloc((FILE_SIZE - offset) / 2, "a"));

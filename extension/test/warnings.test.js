@@ -313,6 +313,22 @@ describe("warnings", () => {
   });
 
   it(
+    "cancels a resumed download that is redirected to a listed URL",
+    { skip: IS_FIREFOX && "its API does not report that redirect" },
+    async () => {
+      // Chromium follows no redirect of a range request.
+      site.supportsRanges = false;
+      await cluster.publishUrls("redirected.test/listed/");
+      const id = await startInterruptedDownload("https://redirected.test/file.txt");
+      site.redirects.set("redirected.test/file.txt", "https://redirected.test/listed/file.txt");
+      await resumeDownload(id);
+      await waitForWarning("listed", /redirected\.test/);
+      await waitUntil("no file remains", () => listFiles().length === 0);
+      assert.equal((await getDownload(id)).error, "USER_CANCELED");
+    },
+  );
+
+  it(
     "cancels a download that is retried after it was listed",
     { skip: IS_FIREFOX && "a retry is a resumption" },
     async () => {
