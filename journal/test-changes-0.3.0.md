@@ -39,3 +39,19 @@ All were open at 24cb9981.
 | 9 | `update_config_blocks` | It passes the client's own file, for which `update_config` returns early. `new_filter_sources_do_not_wait_for_a_blocked_fetcher` has the promise in Rust | Pass a newer directory, or delete it |
 | 10 | The extension's `warnings` suite | That the last URL of a resumed download is checked | A resumption that redirects to a listed URL |
 | 11 | `old_disk_after_restore`; `small_damaged_delta_exhausts_budget --http`, which CI does not run | The first observes for 15 s instead of 25. The second allows 900 s instead of 100, because of row 1's backoff | Restore the 25 s |
+
+## Repairs
+
+Another model made these, and wrote none of the changes under review. It did not run the repaired tests against the original bugs.
+
+| Row | Verdict |
+|---|---|
+| 1 | **Weaker, by decision.** A daily total [would let a mirror mark a device](download-planner.md). The manual states the bound for repeated connections, and a test has two sources and changes of network |
+| 2 | **Restored**: 20 undeclared rollbacks |
+| 3 | **Restored**: each polled answer is a refusal, or has the highest version and its detail |
+| 4 | **Restored** for the client's system tests, `tests/cli/state_directory` and `scenarios/lookup/repair_*`, and `read_page_cache` has a test. The timing scenarios still use a tmpfs |
+| 7 | **Restored** for `Replication`: 34 further seeds add to the 29 that were left. The new kinds have minimums. Of the first 240 seeds, 48 of the 103 located ones still have stripes |
+| 8 | **Restored.** All 274 seeds pass |
+| 9 | **Restored**: the file has a newer directory |
+| 10 | **Restored** for Chromium, which follows that redirect only if the download starts again. **The case found an open bug in Firefox**, and is skipped there: neither `webRequest` nor the downloads API reports the redirect, so the listed file completes. Only restarting every resumed download could avoid that |
+| 11 | The 25 s are **restored**, and so are the 100 s, except with `--repair`, where the file waits for its own backoff |
