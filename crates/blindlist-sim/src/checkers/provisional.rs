@@ -34,8 +34,9 @@ pub(crate) fn check_provisional_results(
         {
             // The check has found a record, and was refused before it had ruled out an exception.
         } else {
-            // The prefilter may have advanced between the submission and the update.
-            let filter_numbers = || check.filter_number.into_iter().chain(provisional.filter_number);
+            // The prefilter may have advanced between the submission and the update. A client that had none first takes
+            // the mirror's snapshot, which may be of any earlier version.
+            let filter_numbers = || [check.filter_number.unwrap_or(0)].into_iter().chain(provisional.filter_number);
             let numbers = filter_numbers().min().unwrap_or(0)..=filter_numbers().max().unwrap_or(0);
             let list_types = |number| list_prefix_types(ledger, url, number, profile.prefilter_bits);
             let threat_types = Vec::from_iter(ledger.iter_numbers(numbers).flat_map(list_types));
