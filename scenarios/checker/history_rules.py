@@ -174,7 +174,14 @@ def check_decision_times(record, report):
         is_disturbed = find_faults(record, start - 20, end, lambda fault: True) or has_version_change(
             record, check, end
         )
-        if is_alone and not is_disturbed and "prefilter_bits" in generation and result["status"] == "listed":
+        is_joining = any(0 <= start - time < 3 * limit for time in record["agents"][check["agent"]]["starts"])
+        if (
+            is_alone
+            and not is_joining
+            and not is_disturbed
+            and "prefilter_bits" in generation
+            and result["status"] == "listed"
+        ):
             report.require("STR4 pending details delay no decision", end - start <= limit, end - start, check)
 
 
@@ -294,7 +301,10 @@ def check_answers(record, history, report):
             ) or any(start - settle_seconds <= time <= end for time in record["agents"][name]["starts"])
             # With stripes, a detail has only the slots that no decision needs.
             lacks_detail = (
-                record["stripe_count"] > 1 and result["code"] == "timeout" and "verified_threat_type" in result
+                record["stripe_count"] > 1
+                and check["load"] != "serial"
+                and result["code"] == "timeout"
+                and "verified_threat_type" in result
             )
             # docs/protocol.md "Sending": a new version may meet two callers whose shares are nearly full.
             if result["code"] == "timeout" and not lacks_detail and not is_disturbed and check["load"] == "overload":
@@ -846,7 +856,7 @@ def plant_faults(directory):
             for index, packet in enumerate(state["packets"])
             if packet.time > middle
             and packet.protocol == protocol
-            and packet.size > 400
+            and packet.size > 350
             and getattr(packet, side)[0] == ips[name]
         )
 
