@@ -4,7 +4,7 @@
 The load rises in steps relative to one worker's rate in `bench scan`, and a version is published in every second step.
 A step passes if 99.9% of the slots of its second half are on time. Each operator is charged with half of the CPUs, and a
 core is two vCPUs. The tick is 10 s, to need fewer sessions; browsers and bytes are converted to the 30 s tick.
-See journal/time-breakdown.md.
+At 16M records a run takes up to seven minutes and 60 GB of memory. See journal/time-breakdown.md.
 """
 
 import argparse
