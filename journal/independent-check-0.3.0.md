@@ -69,7 +69,7 @@ The last `resize` with stripes and the `restore` in `small` ran on 01b2397c, aft
 | `resize` in `small`, and with stripes in a coded cell | 3 and 20 times or sizes of TCP responses | Late responses, some joined with the next. Several links had them at the same moment, as in a stall of the host. |
 | `restore` once and `rollback` three times in `small` | Availability, and the times and sizes of ticks | The CPUs were saturated, and the server captures dropped packets, so those links were not checked. The rules on answers and versions held. `rollback` in `small` has no run with valid timing. |
 
-Without faults or other checks, no detail timed out. With stripes under light load 0 to 10% of the listed URLs did, after their decision, at about one version in six ticks and with up to four matches a URL.
+Without faults or other checks, no detail timed out. With stripes under light load 0 to 13% of the listed URLs did, after their decision, at about one version in six ticks and with up to four matches a URL.
 Under overload nearly every long detail times out, since decisions take all slots.
 
 The simulator ran seeds 900000 to 900399 on a26fc89c, of which one failed. A campaign from 900400 on had one failure, and was stopped before its end. Both are explained above.
