@@ -89,3 +89,8 @@ In `tests/versions`, every restore now has a certificate, and nodes refill where
 | `recreated_generation_reuses_numbers` (1640) | Deleted with the second generation. A replaced deployment has new roots, so no client takes both |
 | All others that restore | Declare it. Those that restarted or erased nodes which had exited now demand that all nodes become ready without that |
 | `upgrade_after_restore` | New: data that 384b76a has restored and cold-started, in generations 1 and 2 |
+
+## Empty stores that reported ready
+
+`seeded_stores_displace_intact_publisher.py` failed in 7 of 9 runs. Six stores whose seed files were of an abandoned history ignored them, agreed on version 0, and were ready
+like those of a new deployment, half a second before the publisher refilled them. No version was lost. A store without a version is now `catching_up` once it knows of a restore.

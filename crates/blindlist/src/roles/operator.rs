@@ -148,8 +148,10 @@ impl ManagedNode for Store {
     }
 
     fn get_health(status: &StoreStatus) -> Health {
+        // Only a new deployment can be without a version. A restore always starts from one.
+        let lacks_restored_version = status.saved_version.is_none() && status.replica.history_serial > 0;
         let requirements = [
-            (status.is_caught_up, NotReadyCause::CatchingUp),
+            (status.is_caught_up && !lacks_restored_version, NotReadyCause::CatchingUp),
             (status.is_vouching || status.saved_version.is_none(), NotReadyCause::NotVouching),
         ];
         check_requirements(status.saved_version, &requirements)
