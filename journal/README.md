@@ -12,6 +12,7 @@ One file for each key decision: the problem, the options with their numbers, wha
 - [The scaling results of releases 0.1.0 and 0.2.0](scaling-runs.md)
 - [Ten million sessions](ten-million.md)
 - [What the fixes after a0def54 cost on the lookup path](cost-of-fixes.md)
+- [Where the time goes](time-breakdown.md)
 
 ## Trade-offs
 
@@ -114,6 +115,8 @@ One file for each key decision: the problem, the options with their numbers, wha
 
 - [Independent check on separate machines](final-check.md), and [its results](final-check-results.md)
 - [Independent check of the changes since 0.2.0](promise-check.md)
+- [Independent check of resizes, stripes, restores and exceptions](independent-check-0.3.0.md)
+- [Independent check of imports and feeds](independent-check-feeds.md)
 - [Design errors and the tests that exclude them](design-errors.md)
 - [Checks that claimed more than they checked](check-exemptions.md)
 - [Second reading of changed tests and limits](test-changes.md)
