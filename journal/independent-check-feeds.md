@@ -15,7 +15,7 @@ The expiry of an exception undoes its addition or its removal. Tests: `expired_u
 ### The complete download after a cut stayed `outdated` (bug 1083)
 
 `curl -R` and `wget` leave an interrupted file with the time of its last write, and give a complete one the server's time. Both tools gave these counts of listed entries, after a cut and then the complete download.
-The second and third columns of results had `removal_delay = "1s"` in the rows that need it.
+The rows with a delay had `removal_delay = "1s"`, a setting that 384b76a lacks.
 
 | Cut | Expected | 384b76a | Before the fix | Now |
 |---|---|---|---|---|
@@ -57,4 +57,4 @@ The cost: if an edit removes only the last entries of a plain file, an older ver
 | `sep=;` in Windows-1252, CR line ends, a BOM between concatenated files, cut UTF-16, UTF-16 without a BOM, a tail of zeros | Imported correctly, held, or refused with the cause |
 | HTTPS with a private authority: an unknown issuer, a redirect, one to HTTP, cut bodies, chunks and gzip, error pages, 204, 503, a failover and its reverse | No failed download changed the list, and the log had no token. |
 | `@@` rules and `allow` of a page, through `check`; `rollback` of one feed and of the list, with a restart | As documented |
-| Four changing feeds with 20,000 entries, cuts, manual changes, SIGKILL during imports, failovers, and an upgrade from 384b76a, against a model | Nine rounds before the fixes: `export` differed by one manual entry in each of two runs, which had temporary updates. |
+| Four changing feeds with 20,000 entries, cuts, manual changes, SIGKILL during imports, failovers, and an upgrade from 384b76a, against a model | Before the fixes, each of two runs lost one manual entry. With the same seeds after them, `export` and sampled checks equalled the model in all 17 rounds (10 failovers). An attempt at a load average of 460 timed out, with two checks `refused` and none wrong. |
