@@ -31,7 +31,7 @@ The default of `fleet` is still one stripe. The comparison on real feeds' detail
 | 12,288 | 2,272; 2,582; 2,789 | 4,644; 7,694; 6,797 | 2.63 |
 | 24,576 | 2,800; 2,394; 2,501 | 5,006; 6,633; 8,565 | 2.65 |
 
-The target is 2.6, and the ratio of the scanned bytes is 3.2. The spread is larger than the margin: single pairs range from 1.8 to 3.4.
+The target is 2.6, and the ratio of the scanned bytes is 3.2. Single pairs range from 1.8 to 3.4, and [later runs](time-breakdown.md#the-scan-alone) gave 2.2, so the target is not met.
 
 ## Bytes
 
@@ -61,6 +61,7 @@ newest version collects only its most specific record, since the client is sure 
 
 ## Open
 
+- Long details time out: 0.5% of the matches [at full size](time-breakdown.md), and up to 13% in the [independent check](independent-check-0.3.0.md), both with a version about every six ticks. The target is 0.1%, with a version every ten.
 - `plan --stripes 4` uses the constants that were measured with whole records. For 40M clients it finds the sending thread of a worker to be the limit, not the scan.
 - `replay`'s checker expects every match, so it reports a result that lacks a less specific match as wrong. `load` accepts that with stripes, whatever the cause.
 - A running deployment cannot change its stripes, since that is a new link profile.

@@ -55,3 +55,5 @@ Another model made these, and wrote none of the changes under review. It did not
 | 9 | **Restored**: the file has a newer directory |
 | 10 | **Restored** for Chromium, which follows that redirect only if the download starts again. **The case found an open bug in Firefox**, and is skipped there: neither `webRequest` nor the downloads API reports the redirect, so the listed file completes. Only restarting every resumed download could avoid that |
 | 11 | The 25 s are **restored**, and so are the 100 s, except with `--repair`, where the file waits for its own backoff |
+
+The change for seed 900400 was read too, and is accepted: only a check that began without a prefilter may be suspected from an earlier snapshot, and `suspected` names no version.

@@ -10,7 +10,8 @@ pub(crate) const MAX_DIRECTORY_DEPTH: usize = 3;
 pub(crate) struct PathLayout {
     /// The offset in the output at which the path ends.
     pub path_end: usize,
-    /// The canonical forms of the requested path and of its directories, if decoding changed its structure.
+    /// The canonical forms of the requested path and of its directories, if decoding changed its structure, and the same
+    /// for the path that a server reaches through dot segments after an encoded `?`.
     ///
     /// The browser requests `/kit/%252e%252e/x` from the directory `/kit/`, but the canonical form is `/x`.
     pub requested_paths: Vec<String>,
@@ -25,7 +26,15 @@ pub(crate) fn append_path_and_query(output: &mut String, input: &[u8]) -> PathLa
     let requested_path = resolve_dot_segments(path);
     let DecodedPath { path_end, is_restructured } = append_decoded_path(output, &requested_path);
     percent::append_encoded(output, &percent::decode_repeatedly(query));
-    let requested_paths = if is_restructured { canonicalize_prefixes(&requested_path) } else { Vec::new() };
+    let mut requested_paths = Vec::new();
+    if is_restructured {
+        requested_paths = canonicalize_prefixes(&requested_path);
+        let decoded = percent::decode_repeatedly(&requested_path);
+        let server_path = resolve_dot_segments(&decoded);
+        if decoded.contains(&b'?') && server_path != *decoded {
+            requested_paths.extend(canonicalize_prefixes(&server_path));
+        }
+    }
     let requested_directory = is_restructured.then(|| find_unchanged_directory(&requested_path));
     PathLayout { path_end, requested_paths, requested_directory }
 }

@@ -64,3 +64,16 @@ fn exception_precedes_the_entries_that_it_cancels() {
     }
     assert!(cancelled_count > 10_000, "cancelled_count={cancelled_count}");
 }
+
+#[test]
+fn entry_lists_a_path_that_enters_it_after_an_encoded_question_mark() {
+    for (path, entry, expected) in [
+        ("/x%3F/..%2Fkit/", "v.example/kit/", true),
+        ("/x%3F/..%2Fkit/a/login", "v.example/kit/a/", true),
+        ("/x%3F/%252e%252e/kit/login", "v.example/kit/login", true),
+        ("/x%3F/kit/", "v.example/kit/", false),
+        ("/x?/..%2Fkit/", "v.example/kit/", false),
+    ] {
+        assert_eq!(covers_expression(entry, &format!("www.v.example{path}")), expected, "{path}");
+    }
+}
