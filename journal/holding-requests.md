@@ -31,7 +31,7 @@ The extension now has about 1,000 lines, of which 730 are neither comments nor e
 - The warning page does not run in a popup that has inherited a sandbox, so Firefox showed an empty page. If the page does not connect to the worker, a separate tab now has the warning.
 - Firefox names no source for a sandboxed page's navigation, which therefore got the user's caller. Each navigation without a source now has its own caller there, and cancels the tab's previous one.
 - Firefox reports no error for an aborted request while it is held. The next commit of the tab closes the provisional warning.
-- Chromium upgrades a link to HTTPS before the listener sees it, and "Proceed" to that URL cannot fall back to HTTP. The warning uses the URL of `onBeforeNavigate`. An upgraded redirect hop still has this fault.
+- Chromium upgrades a link to HTTPS before the listener sees it, and "Proceed" to that URL cannot fall back to HTTP. The warning uses the URL of `onBeforeNavigate`, or that of `onBeforeRedirect` for a later hop.
 - In Firefox a listed page that moved to a `blob:` document sometimes got no warning. The first guess was that this document commits after the warning. Such a tab is now closed, but 3 of 10 runs still failed.
   The tab's URL is `about:blank` during that navigation, which looked as if the user had left. With that URL counted as the page's, 20 of 20 runs pass.
 - A provisional tab cannot close itself after a crash of the extension's process. The next worker closes it.
@@ -93,3 +93,20 @@ The triggers of 1626, 1862 and 2024 need a download that no longer starts, so th
 | Pausing pages and workers, deleting and attributing downloads, a page that reloads itself | None: the mechanism is gone, and the page does not load. |
 
 The unit tests of `download_file.rs` are deleted with that file. `measure.js` no longer times the extension.
+
+## Independent test
+
+Someone who did not write the extension compared a loopback server's record with the manual, in Chromium 156 and Firefox ESR 153 with a real agent. The test had 47 kinds of request, each with an unlisted control,
+29 spellings of URLs, and five kinds of service worker. It also had popups that navigate every 20 ms, 16 tabs of which a new version lists 8, and an agent that is paused for 14 s and then killed.
+
+| Find | Result |
+|---|---|
+| In Chromium, "Proceed" to an HTTP-only redirect hop opened HTTPS. | Fixed, with a test in `requests`. |
+| In Chromium, a listed page whose service worker forwards the navigation got an error page and no warning. | Fixed, with a test in `requests`: a navigation that fails with `ERR_FAILED` is checked. Other errors, such as `ERR_ABORTED`, leave the previous page in the tab. |
+| "Proceed" does not release such a request, by the code: it has no tab. | In the manual. An exception for the host would apply to every tab. |
+| Chromium sends a shared or service worker's WebSocket, an Early Hints preload, and Reporting API and NEL reports to a listed URL. | **Open**, and in the manual. The listener gets no event for them. Removing the report headers would add a blocking event to each response. |
+| In Chromium, a listed frame that a service worker answers is never checked. Firefox's `about:reader?url=` fetches a listed URL. | Open, and in the manual. |
+| `view-source:` of a listed URL sends no request, but shows no readable warning. | Open. |
+
+Requests to a listed URL went out between the agent's kill and its restart, as the manual says for an outage, and none during the pause.
+The controls of background fetches and attribution reports arrived in neither browser, so those are not tested. Nor are `ping` and prefetches in Firefox, or URLs of over 1 MB there.

@@ -71,6 +71,11 @@ chrome.webNavigation.onCommitted.addListener(({ tabId, frameId, url }) => {
   if (/^https?:/.test(url)) void checkDocument(tabId, url, getDocumentCaller(url));
 });
 
+// In Chromium a site's service worker can forward a navigation. That request has no tab, so the gate only cancels it.
+chrome.webNavigation.onErrorOccurred.addListener(({ tabId, frameId, url, error }) => {
+  if (frameId === 0 && error === "net::ERR_FAILED") void checkDocument(tabId, url, getDocumentCaller(url));
+}, DOCUMENT_FILTER);
+
 /**
  * A page can change its URL faster than the agent answers, so only the latest one waits.
  * @param {{ tabId: number, frameId: number, url: string }} details

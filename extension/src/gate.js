@@ -21,7 +21,7 @@ const releasedRequests = new RecentMap(256);
 /** @type {Map<string, Warning>} Those of the held navigations, by request ID. */
 const heldNavigations = new Map();
 
-/** @type {Map<number, string>} Each tab's latest navigation, before Chromium has upgraded it to HTTPS. */
+/** @type {Map<number, string>} Each tab's latest navigation or redirect, before Chromium has upgraded it to HTTPS. */
 const requestedUrls = new RecentMap(256);
 
 /** Chromium also reports a prefetch as "main_frame", but with a `documentId`. @param {RequestDetails} request */
@@ -108,4 +108,12 @@ chrome.webNavigation.onCommitted.addListener(
 );
 chrome.webNavigation.onBeforeNavigate.addListener(
   ({ tabId, frameId, url }) => frameId === 0 && requestedUrls.set(tabId, url),
+);
+// The upgrade is itself a redirect, to HTTPS.
+chrome.webRequest.onBeforeRedirect.addListener(
+  (request) => {
+    const { tabId, redirectUrl } = request;
+    if (isNavigation(request) && redirectUrl.startsWith("http:")) requestedUrls.set(tabId, redirectUrl);
+  },
+  { urls, types: ["main_frame"] },
 );

@@ -5,7 +5,9 @@ import {
   IS_FIREFOX,
   PREFILTER_OPTIONS,
   browser,
+  clickButton,
   clickLink,
+  cluster,
   createFalseMatchHost,
   createPageUrl,
   createScriptUrl,
@@ -154,6 +156,17 @@ describe("requests", () => {
     await waitForWarning("listed", /One route/);
   });
 
+  it("proceeds to a redirect's target without HTTPS after the browser's upgrade", async () => {
+    // Chromium upgrades no host under .test.
+    const url = "http://http-only.example.com/";
+    await cluster.publishUrls(url);
+    await followLink(`https://hop.test/?redirect=${url}`);
+    const tabId = await waitForWarning("listed");
+    expectNoRequest("http-only.example.com");
+    await clickButton(tabId, "proceed");
+    await waitForPage(tabId, url);
+  });
+
   for (const [name, script, fileSize, openUrl = openPopup] of TRIGGERS) {
     it(`prevents bug ${name}`, async () => {
       await openUrl(createScriptUrl(`https://${LISTED}`, script));
@@ -207,12 +220,12 @@ describe("requests", () => {
     });
   }
 
-  it("holds a request that a site's service worker forwards", async () => {
+  async function openControlledPage(url) {
     const workerUrl = createPageUrl(
       "/worker.js",
       "onactivate = () => clients.claim(); onfetch = (event) => event.respondWith(fetch(event.request))",
     );
-    const tabId = await openPage("http://worker.localhost/");
+    const tabId = await openPage(url);
     await browser.evaluateScript(
       tabId,
       `navigator.serviceWorker.register("${workerUrl}").then(() => navigator.serviceWorker.ready).then(() => true)`,
@@ -220,6 +233,20 @@ describe("requests", () => {
     await waitUntil("the worker controls the page", () =>
       browser.evaluateScript(tabId, "Boolean(navigator.serviceWorker.controller)"),
     );
+    return tabId;
+  }
+
+  it("warns about a listed page that its service worker forwards", async () => {
+    await cluster.publishUrls("forwarded.localhost/login");
+    const tabId = await openControlledPage("http://forwarded.localhost/");
+    await clickLink(tabId, "/login");
+    await clickButton(await waitForWarning("listed"), "back");
+    await waitForPage(tabId, "http://forwarded.localhost/");
+    expectNoRequest("forwarded.localhost/login");
+  });
+
+  it("holds a request that a site's service worker forwards", async () => {
+    const tabId = await openControlledPage("http://worker.localhost/");
     assert.equal(await browser.evaluateScript(tabId, `fetch("http://${UNLISTED}").then(({ status }) => status)`), 200);
     assert.equal(await browser.evaluateScript(tabId, `fetch("http://${LISTED}").catch(() => "blocked")`), "blocked");
     await clickLink(tabId, `/?redirect=http://${LISTED}file.txt`);
