@@ -103,6 +103,7 @@ Someone who did not write the extension compared a loopback server's record with
 |---|---|
 | In Chromium, "Proceed" to an HTTP-only redirect hop opened HTTPS. | Fixed, with a test in `requests`. |
 | In Chromium, a listed page whose service worker forwards the navigation got an error page and no warning. | Fixed, with a test in `requests`: a navigation that fails with `ERR_FAILED` is checked. Other errors, such as `ERR_ABORTED`, leave the previous page in the tab. |
+| On a loaded machine, Firefox closed 5 of the 8 newly listed tabs after the 2 s timeout, and left no warning for them. | A warning page that started late in the closing tab could close the separate one. That is fixed, with a test in `faults`. The run was not repeated. A slow browser still closes such tabs. |
 | "Proceed" does not release such a request, by the code: it has no tab. | In the manual. An exception for the host would apply to every tab. |
 | Chromium sends a shared or service worker's WebSocket, an Early Hints preload, and Reporting API and NEL reports to a listed URL. | **Open**, and in the manual. The listener gets no event for them. Removing the report headers would add a blocking event to each response. |
 | In Chromium, a listed frame that a service worker answers is never checked. Firefox's `about:reader?url=` fetches a listed URL. | Open, and in the manual. |

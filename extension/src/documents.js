@@ -38,6 +38,7 @@ async function replaceDocument(tab, warning) {
     // The page's navigation can commit after the warning, and no check covers a `blob:` URL.
     if (!url || (replacements.get(warning.tabId) !== warning && !url.startsWith("blob:"))) return;
   }
+  warning.isTabClosing = true;
   if (warning.state.isLeaving) warning.closeSeparateTab();
   else await warning.openSeparateTab();
   // Unlike the removal, this asks the page nothing. It can change the ID.

@@ -43,6 +43,8 @@ export class Warning {
   #isAborted = false;
   /** Whether the warning page has run in the tab that it concerns. */
   hasRunInPlace = false;
+  /** Whether that tab is being closed, so that a warning page in it cannot replace the separate one. */
+  isTabClosing = false;
 
   /** @param {number} tabId @param {Omit<WarningState, "verdict">} state */
   constructor(tabId, state) {
@@ -79,7 +81,7 @@ export class Warning {
   addPort(port) {
     this.#ports.add(port);
     this.hasRunInPlace ||= !port.name.endsWith("&separate");
-    if (this.hasRunInPlace) this.closeSeparateTab();
+    if (this.hasRunInPlace && !this.isTabClosing) this.closeSeparateTab();
     port.onDisconnect.addListener(() => this.#ports.delete(port));
     port.onMessage.addListener(async (/** @type {"proceed" | "leave"} */ choice) => {
       if (choice === "proceed") await addException(this.tabId, this.state.url, this.state.verdict);

@@ -106,6 +106,33 @@ describe("faults", () => {
     await waitForPage(tabId, `${LISTED_URL}next`);
   });
 
+  it("keeps the warning of a closed page whose replacement connects after the timeout", async () => {
+    const helperTabId = await openPage(`${browser.extensionUrl}src/popup.html`);
+    const evaluateInWorker = async (callback) =>
+      IS_FIREFOX
+        ? browser.evaluateScript(helperTabId, `chrome.runtime.getBackgroundPage().then(${callback})`)
+        : browser.evaluateScript((await browser.findWorker()).targetId, `(${callback})(self)`);
+    // The replacement does not commit, and this port stands for its page, which starts while the tab closes.
+    const connectLate = `(tabId, change, { url }) => {
+      const name = /\\?(.*)&separate$/.exec(url)?.[1];
+      if (name) (self.port = chrome.runtime.connect({ name })).onMessage.addListener(() => (self.isConnected = true));
+    }`;
+    await browser.evaluateScript(helperTabId, `chrome.tabs.onUpdated.addListener(${connectLate})`);
+    await evaluateInWorker(
+      "({ chrome: { tabs } }) => void ([tabs.original, tabs.update] = [tabs.update, async () => {}])",
+    );
+    try {
+      await runScript(await openPage("https://shared-host.test/"), "history.pushState(null, '', '/downloads/')");
+      await waitUntil("the port has connected", () => browser.evaluateScript(helperTabId, "self.isConnected"));
+      await waitUntil("the page has closed", async () =>
+        (await browser.listTabs()).every(({ url }) => !url.includes("shared-host.test")),
+      );
+      await waitForWarning("listed");
+    } finally {
+      await evaluateInWorker("({ chrome: { tabs } }) => void (tabs.update = tabs.original)");
+    }
+  });
+
   const createFlood = (count, url) => `for (let index = 0; index < ${count}; index++) fetch(${url}).catch(() => {})`;
   for (const [name, script] of Object.entries({
     "2,000 unlisted URLs": createFlood(2000, "`/${index}?empty`"),
