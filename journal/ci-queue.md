@@ -90,3 +90,14 @@ It had 20 CPUs, beside other work.
 | `upgrade_cluster_directory.sh 302496a reference` | One check, against 80 processes on two shared CPUs, returned no detail. The script did not print the result, so a refusal is inferred | It waits for an answer, like its other checks, and compares the first one |
 | `checks/extension chromium faults lookups` | With 70 frames on two saturated CPUs, the extension heard nothing for 5 s, and blocked the listed page as "did not answer" | Four CPUs for the shard |
 | `checks/extension firefox faults lookups` | An unlisted page did not load within 30 s. The cause is not established | The same |
+
+## Failures of the second whole run
+
+A clean clone on 32 CPUs took about 18 minutes, partly beside other browser tests. Of 467 jobs, two extension shards failed. Every shard now has four CPUs, since each saturated two.
+
+| Test | Cause, inferred from the code | Change |
+|---|---|---|
+| Chromium, "opens pages without an agent" | The test opened its page before the extension had seen the connection close. The extension blocks such a check, as another test requires | The test first waits for the state `off` |
+| Firefox, "holds the last hop of a redirect" | `browsingContext.create` never responded. It waits until its tab is selected, and the extension also selects and closes tabs | Tabs are created in the background, and then activated |
+
+The page that did not load in Firefox in the first run recurred once under load, with the old way to open tabs. With the new one that test passed in five runs of five; its failure now prints the tabs.

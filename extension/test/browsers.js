@@ -6,6 +6,7 @@ import { once } from "node:events";
 import fs from "node:fs";
 import { homedir } from "node:os";
 import { dirname, join } from "node:path";
+import { setTimeout as sleep } from "node:timers/promises";
 import WebSocket from "ws";
 import { waitUntil } from "./support.js";
 
@@ -227,8 +228,10 @@ export class Firefox extends Browser {
   async openTab(url) {
     // The command fails if the selected tab closes meanwhile.
     const { context } = await waitUntil("a tab opens", () =>
-      this.sendCommand("browsingContext.create", { type: "tab" }),
+      this.sendCommand("browsingContext.create", { type: "tab", background: true }),
     );
+    // This one never responds if the extension selects another tab first.
+    await Promise.race([this.sendCommand("browsingContext.activate", { context }).catch(() => {}), sleep(3000)]);
     this.sendCommand("browsingContext.navigate", { context, url, wait: "none" }).catch(() => {});
     return context;
   }

@@ -200,6 +200,9 @@ describe("faults", () => {
     proxy.agentPath = "/nonexistent";
     proxy.closeConnections();
     try {
+      // A check that is sent before the extension sees the loss is blocked as `connection_lost`.
+      const readState = `chrome.runtime.sendMessage({ type: "get_status" }).then((status) => status.protection.state)`;
+      await waitUntil("the extension has seen the loss", async () => (await evaluateInExtension(readState)) === "off");
       const tabId = await openPage(LISTED_URL);
       await saveScreenshot("popup-off", await waitForToolbar(LISTED_URL, "?", /not reachable.*Protection is off/));
       // Headless Firefox displays no notification.

@@ -84,7 +84,11 @@ export function waitForFile(size) {
 
 export function waitForPage(tabId, url) {
   const script = `document.readyState === "complete" && location.href`;
-  return waitUntil(`${url.slice(0, 80)} has loaded`, async () => (await browser.evaluateScript(tabId, script)) === url);
+  return waitUntil(`${url.slice(0, 80)} has loaded`, async () => {
+    const actual = await browser.evaluateScript(tabId, script);
+    if (actual !== url) throw new Error(JSON.stringify([actual, tabId, await browser.listTabs()]).slice(0, 1500));
+    return true;
+  });
 }
 
 export async function openPage(url) {
