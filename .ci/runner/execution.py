@@ -16,12 +16,20 @@ from scheduler import Scheduler
 POLL_INTERVAL_SECONDS = 0.1
 SAMPLE_INTERVAL_SECONDS = 1
 LOG_TAIL_LINE_COUNT = 40
+# The failed jobs share these lines at the end of the output, of which some CI services keep no more.
+CAUSE_LINE_COUNT = 22
+MIN_CAUSE_LINES_PER_JOB = 2
+# Cargo and Node print further results after the report of a failed test.
+TEST_FAILURE_PATTERN = re.compile(r"thread .* panicked at |✖ failing tests:|\S+: (NOT CAUGHT|the output lacks)")
 
 
 @dataclass
 class Failure:
     reason: str
     log_path: Path
+
+    def read_log_lines(self) -> list[str]:
+        return self.log_path.read_text(errors="replace").splitlines()
 
 
 def describe_failure(job: Job, exit_status: int) -> str | None:
@@ -33,6 +41,13 @@ def describe_failure(job: Job, exit_status: int) -> str | None:
     if job.name.startswith("scenarios/"):
         return "a promise is broken" if exit_status == 1 else f"the harness exited with {exit_status}"
     return f"exit status {exit_status}"
+
+
+def select_cause_lines(log_lines: list[str], line_count: int) -> list[str]:
+    """Returns `line_count` lines from the report of the first failed test, or else from the end of the log."""
+    lines = [line[:300] for line in log_lines if line.strip(" ^~")]
+    start = next((index for index, line in enumerate(lines) if TEST_FAILURE_PATTERN.match(line)), -line_count)
+    return lines[start:][:line_count]
 
 
 class Execution:
@@ -104,4 +119,9 @@ class Execution:
         for name, failure in self.failed.items():
             print(f"FAILED: {name}: {failure.reason}\n    log: {failure.log_path}")
             print(f"    repeat: {shlex.join(['.ci/run', *get_repeat_arguments(name)])}")
+        for name, failure in self.failed.items():
+            print(f"CAUSE: {name}: {failure.reason}")
+            line_count = max(MIN_CAUSE_LINES_PER_JOB, CAUSE_LINE_COUNT // len(self.failed) - 1)
+            for line in select_cause_lines(failure.read_log_lines(), line_count):
+                print(f"    {line}")
         print(f"jobs: {len(self.passed)} passed, {len(self.failed)} failed, {len(self.pending)} skipped")

@@ -24,9 +24,6 @@ def run_scenario(root: Path) -> str | None:
         for name in REPLICAS:
             cluster.stop_node(name)
 
-    def wait_for_version(version: int) -> None:
-        wait_until(lambda: all(cluster.get_version(name) == version for name in REPLICAS), 20, "a node lags")
-
     def load_disk(name: str, source: Path, pattern: str) -> None:
         """Gives the node the seed file, and the files of source whose names match pattern."""
         cluster.erase_data(name)
@@ -46,13 +43,12 @@ def run_scenario(root: Path) -> str | None:
         cluster.declare_restore(root / "backup")
         cluster.start_nodes(REPLICAS)
         cluster.wait_until_ready(REPLICAS)
-    wait_for_version(cluster.publish_update({"later.example": "later"}))
+    cluster.wait_for_common_version(cluster.publish_update({"later.example": "later"}))
     stop_replicas()
     old_disk = copy_disk(SURVIVOR_NAME, "old")
     cluster.declare_restore(root / "backup")
     cluster.start_nodes(REPLICAS)
-    cluster.wait_until_ready(REPLICAS)
-    wait_for_version(cluster.get_version("publisher-0"))
+    cluster.wait_for_common_version()
     stop_replicas()
     for name in REPLICAS:
         is_restored = not IS_SPLIT or IS_CONTROL or name in STORES[:2]

@@ -45,7 +45,7 @@ def run_scenario(root: Path) -> str | None:
     cluster.publish_update({"backup.example": "backup"})
     run_checked("export", "--config", cluster.get_config("publisher-0"), "--seed-file", root / "backup")
     last_version = cluster.publish_update({"later.example": "later"})
-    wait_until(lambda: cluster.get_version(SURVIVOR_NAME) == last_version, 20, f"{SURVIVOR_NAME} lags")
+    wait_until(lambda: cluster.get_version(SURVIVOR_NAME) >= last_version, 20, f"{SURVIVOR_NAME} lags")
     for name in REPLICAS:
         cluster.stop_node(name)
     cluster.declare_restore(root / "backup", [*RESTORED_STORES, "publisher-0"])

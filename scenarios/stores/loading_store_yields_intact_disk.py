@@ -24,7 +24,7 @@ def run_scenario(root: Path) -> str | None:
     cluster = Cluster(root, ["generation.min_version_interval_ms=100"])
 
     def stop_replicas(version: int) -> None:
-        wait_until(lambda: all(cluster.get_version(name) == version for name in REPLICAS), 20, "a node lags")
+        cluster.wait_for_common_version(version)
         for name in REPLICAS:
             cluster.stop_node(name)
 
@@ -37,9 +37,7 @@ def run_scenario(root: Path) -> str | None:
         """Returns the restore's first version and its details, after all replicas have saved it and have stopped."""
         cluster.declare_restore(root / label)
         cluster.start_nodes(REPLICAS)
-        cluster.wait_until_ready(REPLICAS)
-        wait_until(lambda: len(set(map(cluster.get_version, REPLICAS))) == 1, 20, "a node lags")
-        version, details = cluster.get_version(PUBLISHER_NAME), cluster.export_details(PUBLISHER_NAME)
+        version, details = cluster.wait_for_common_version(), cluster.export_details(PUBLISHER_NAME)
         time.sleep(1.5)
         stop_replicas(version)
         return version, details

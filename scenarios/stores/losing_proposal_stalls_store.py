@@ -15,7 +15,7 @@ def check_recovery(root):
     cluster = Cluster(root, ["generation.min_version_interval_ms=100", "retention_seconds=2"])
     cluster.start_with_list([*STORES, "publisher-0"])
     version = cluster.publish_update({"second.example": "second"})
-    wait_until(lambda: cluster.get_version(STORE) == version, 10, f"{STORE} is behind")
+    wait_until(lambda: cluster.get_version(STORE) >= version, 10, f"{STORE} is behind")
     if IS_CONTROL:
         cluster.stop_node(STORE)
     entries = tomllib.loads((cluster.directory / "cluster.toml").read_text())["processes"]

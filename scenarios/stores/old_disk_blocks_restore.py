@@ -21,7 +21,7 @@ def run_scenario(root: Path) -> str | None:
     cluster = Cluster(root, ["generation.min_version_interval_ms=100"])
     cluster.start_with_list(REPLICAS)
     first_version = cluster.publish_update({"first.example": "first"})
-    wait_until(lambda: cluster.get_version(RETURNING_NAME) == first_version, 20, f"{RETURNING_NAME} lags")
+    wait_until(lambda: cluster.get_version(RETURNING_NAME) >= first_version, 20, f"{RETURNING_NAME} lags")
     data_directory = cluster.get_data_directory(RETURNING_NAME)
     cluster.stop_node(RETURNING_NAME)
     shutil.copytree(data_directory, root / "earlier-disk")
