@@ -203,9 +203,7 @@ impl RestartChecker {
             return Some(format!("another worker of the pool of {node} has just started"));
         }
         let count = workers()
-            .filter(|(index, view)| {
-                view.versions.is_superset(&served_versions) && !unusable.contains(&(index % worker_count))
-            })
+            .filter(|(index, view)| view.versions.is_superset(&served_versions) && !unusable.contains(index))
             .count();
         let (required_count, set_name) =
             (assignment.get_required_count(), if assignment.is_pool() { "pool" } else { "partition" });
@@ -331,7 +329,7 @@ mod tests {
         let mut checker = create_checker(Profile::Small);
         *checker.get_view("a-store-1") = NodeView::default();
         checker.get_view("a-worker-1").versions = [4].into();
-        checker.get_frontend("a-frontend-3").unusable_workers = vec![4];
+        checker.get_frontend("a-frontend-3").unusable_workers = vec![10];
         checker.get_frontend("a-frontend-1").confirmed_lease_count = 2;
         for name in ["a-store-0", "a-worker-0", "a-worker-9", "a-frontend-0"] {
             assert!(!checker.is_safe(name), "{name}");

@@ -145,7 +145,7 @@ impl NodeConfig {
         self.get_addresses().map(drop)
     }
 
-    /// Checks that a node that started with `self` can adopt `new`: only peers, directories, key statements and
+    /// Checks that a node that started with `self` can adopt `new`: only the cells, other addresses, directories, key statements and
     /// `max_records_limit` may differ.
     pub fn check_reload(&self, new: &Self) -> Result<(), ConfigError> {
         let get_settings = |config: &Self| {
@@ -195,11 +195,14 @@ impl NodeConfig {
     /// Returns the cell of a worker or frontend, and the node's index among the cell's nodes of that role.
     pub fn get_cell(&self) -> Result<(&Cell, usize), ConfigError> {
         let index = self.node.index as usize;
-        let position = self.get_topology()?.cells.iter().find_map(|cell| {
-            let count = if self.node.role == Role::Worker { cell.workers.len() } else { cell.frontends.len() };
-            (index.checked_div(count) == Some(cell.index)).then(|| (cell, index % count))
-        });
+        let mut cells = self.get_topology()?.cells.iter();
+        let position = cells.find_map(|cell| Some((cell, cell.find_position(self.node.role, index)?)));
         position.ok_or_else(|| self.report_missing("an address in a cell"))
+    }
+
+    /// Returns the settings of a worker or frontend, with the present size of its cell.
+    pub fn get_cell_settings(&self) -> Result<OperatorSettings, ConfigError> {
+        Ok(self.get_topology()?.get_cell_settings(self.get_cell()?.0))
     }
 
     /// Returns the addresses of the node's sockets, by socket index.
@@ -216,10 +219,12 @@ impl NodeConfig {
                 select(&self.get_topology()?.stores)?,
                 select(&self.get_replication()?.stores[self.get_operator()?.index()])?,
             ],
-            Role::Worker => self.get_cell().map(|(cell, index)| vec![cell.workers[index]])?,
-            Role::Frontend => self
-                .get_cell()
-                .map(|(cell, index)| vec![cell.frontends[index].internal, cell.frontends[index].public])?,
+            Role::Worker => self.get_cell().map(|(cell, index)| vec![cell.workers[index].address])?,
+            Role::Frontend => {
+                let (cell, position) = self.get_cell()?;
+                let own = cell.iter_frontends().skip(position).take(1);
+                own.flat_map(|(_, addresses)| [addresses.internal, addresses.public]).collect()
+            }
         })
     }
 

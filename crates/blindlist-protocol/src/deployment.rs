@@ -6,9 +6,9 @@ use std::net::SocketAddr;
 use blindlist_runtime::Random;
 
 use crate::{
-    Cell, ClientConfig, ConfigError, DeploymentSpec, Directory, FrontendAddresses, HistoryCertificate, KeyStatement,
-    NodeConfig, NodeId, NodeSecret, Operator, Party, Replication, RestoreDeclaration, Role, Roots, SecretKey, Signable,
-    Signed, Topology, Trust, TrustAnchors, VersionId,
+    Cell, CellWorker, ClientConfig, ConfigError, DeploymentSpec, Directory, FrontendAddresses, FrontendGroup,
+    HistoryCertificate, KeyStatement, NodeConfig, NodeId, NodeSecret, Operator, Party, Replication, RestoreDeclaration,
+    Role, Roots, SecretKey, Signable, Signed, Topology, Trust, TrustAnchors, VersionId,
 };
 
 /// Which of a node's sockets an address is for.
@@ -125,17 +125,23 @@ pub fn create_topology(
     allocate: &mut dyn FnMut(Role, usize, SocketPurpose) -> SocketAddr,
 ) -> Topology {
     let worker_count = spec.settings.get_worker_count();
-    let frontend_count = spec.settings.get_frontend_count(&spec.create_link_profile());
+    let (group_count, member_count) =
+        (spec.settings.groups_per_cell, usize::from(spec.generation.frontends_per_client));
     let stores = std::array::from_fn(|index| allocate(Role::Store, index, SocketPurpose::Internal));
     let cells = cell_indices.map(|index| Cell {
         index,
         workers: (index * worker_count..(index + 1) * worker_count)
-            .map(|node_index| allocate(Role::Worker, node_index, SocketPurpose::Internal))
+            .map(|index| CellWorker { index, address: allocate(Role::Worker, index, SocketPurpose::Internal) })
             .collect(),
-        frontends: (index * frontend_count..(index + 1) * frontend_count)
-            .map(|node_index| FrontendAddresses {
-                internal: allocate(Role::Frontend, node_index, SocketPurpose::Internal),
-                public: allocate(Role::Frontend, node_index, SocketPurpose::Public),
+        groups: (index * group_count..(index + 1) * group_count)
+            .map(|index| FrontendGroup {
+                index,
+                members: (index * member_count..(index + 1) * member_count)
+                    .map(|node_index| FrontendAddresses {
+                        internal: allocate(Role::Frontend, node_index, SocketPurpose::Internal),
+                        public: allocate(Role::Frontend, node_index, SocketPurpose::Public),
+                    })
+                    .collect(),
             })
             .collect(),
     });

@@ -28,6 +28,7 @@ mod published_directories;
 mod signed;
 mod slot_format;
 mod topology;
+mod topology_format;
 mod trust;
 mod version;
 mod version_number;
@@ -56,7 +57,7 @@ pub use profile::{DEFAULT_PREFILTER_BITS, DefaultLoad, DeploymentSpec, Profile, 
 pub use published_directories::PublishedDirectories;
 pub use signed::{Signable, Signed};
 pub use slot_format::{SlotFormat, SlotKind};
-pub use topology::{Cell, FrontendAddresses, OperatorSettings, Topology};
+pub use topology::{Cell, CellWorker, FrontendAddresses, FrontendGroup, OperatorSettings, Topology};
 pub use trust::{Roots, Trust, TrustAnchors};
 pub use version::{
     Certificate, CertifiedManifest, Delegated, IssuedVersion, MAX_LISTED_VERSIONS, MAX_LIVE_VERSIONS,

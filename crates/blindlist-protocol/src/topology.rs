@@ -9,13 +9,16 @@ use blindlist_table::SUBTABLE_COUNT;
 use serde::{Deserialize, Serialize};
 
 use crate::error::check_range;
-use crate::{ConfigError, Digest, Directory, DirectoryGroup, LayoutLimits, LinkProfile, STORE_COUNT, WorkerAssignment};
+use crate::topology_format::StoredTopology;
+use crate::{
+    ConfigError, Digest, Directory, DirectoryGroup, LayoutLimits, LinkProfile, Role, STORE_COUNT, WorkerAssignment,
+};
 
 /// The settings that all nodes of one operator share. Operators choose them independently.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct OperatorSettings {
-    /// The whole-table workers of a cell, or 0 for an erasure-coded cell. See [`WorkerAssignment`].
+    /// The whole-table workers of a new cell, or 0 for an erasure-coded cell. See [`WorkerAssignment`].
     #[serde(default)]
     pub pool_workers: usize,
     /// `k`: the workers of a partition whose answers suffice. It is 1 in a pool.
@@ -24,7 +27,7 @@ pub struct OperatorSettings {
     pub parity_shards: usize,
     /// The row ranges of each sub-table. A cell has `2 * row_ranges` partitions.
     pub row_ranges: usize,
-    /// The frontend groups of each cell.
+    /// The frontend groups of a new cell.
     pub groups_per_cell: usize,
     /// The clients that one group admits.
     pub leases_per_group: u32,
@@ -199,35 +202,71 @@ pub struct FrontendAddresses {
     pub public: SocketAddr,
 }
 
+/// One worker of a [`Cell`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct CellWorker {
+    /// The node index.
+    pub index: usize,
+    /// Reached by the operator's frontends and stores.
+    pub address: SocketAddr,
+}
+
+/// The frontends to which a client sends the same requests.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct FrontendGroup {
+    /// The group's index in the directory. The node indices of its members derive from it.
+    pub index: usize,
+    /// One for each of `frontends_per_client`.
+    pub members: Vec<FrontendAddresses>,
+}
+
+impl FrontendGroup {
+    /// Returns the node index and addresses of each member.
+    pub fn iter_members(&self) -> impl Iterator<Item = (usize, FrontendAddresses)> + '_ {
+        (self.index * self.members.len()..).zip(self.members.iter().copied())
+    }
+}
+
 /// The workers of one [`WorkerAssignment`], and the frontends that use them.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Cell {
-    /// Stays the same when other cells are added or removed. Node and group indices derive from it.
+    /// Stays the same when other cells are added or removed.
     pub index: usize,
-    /// In a coded cell, ordered by partition and then by shard.
-    pub workers: Vec<SocketAddr>,
-    /// Ordered by group, then by member.
-    pub frontends: Vec<FrontendAddresses>,
+    /// In ascending order. In a coded cell that is by partition and then by shard, from `index` times their number.
+    pub workers: Vec<CellWorker>,
+    /// In ascending order.
+    pub groups: Vec<FrontendGroup>,
 }
 
 impl Cell {
     /// Returns the node index and address of each worker.
     pub fn iter_workers(&self) -> impl Iterator<Item = (usize, SocketAddr)> + '_ {
-        (self.index * self.workers.len()..).zip(self.workers.iter().copied())
+        self.workers.iter().map(|worker| (worker.index, worker.address))
     }
 
     /// Returns the node index and addresses of each frontend.
     pub fn iter_frontends(&self) -> impl Iterator<Item = (usize, FrontendAddresses)> + '_ {
-        (self.index * self.frontends.len()..).zip(self.frontends.iter().copied())
+        self.groups.iter().flat_map(FrontendGroup::iter_members)
+    }
+
+    /// Returns the position of the node with `role` and `node_index` among the cell's nodes of that role.
+    pub fn find_position(&self, role: Role, node_index: usize) -> Option<usize> {
+        match role {
+            Role::Worker => self.iter_workers().position(|(index, _)| index == node_index),
+            Role::Frontend => self.iter_frontends().position(|(index, _)| index == node_index),
+            Role::Store | Role::Publisher => None,
+        }
     }
 }
 
 /// One operator's settings and processes. Only that operator needs it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
+#[serde(try_from = "StoredTopology", into = "StoredTopology")]
 pub struct Topology {
-    /// The settings that the nodes share.
+    /// The settings that the nodes share. [`Self::get_cell_settings`] has the present size of a cell.
     pub settings: OperatorSettings,
     /// The stores' sockets for the operator's own workers and frontends.
     pub stores: [SocketAddr; STORE_COUNT],
@@ -238,40 +277,71 @@ pub struct Topology {
 impl Topology {
     /// The highest index of a cell.
     pub const MAX_CELL_INDEX: usize = 4095;
+    /// The highest index of a worker or group.
+    pub const MAX_MEMBER_INDEX: usize = (1 << 22) - 1;
 
     /// Returns the cell with `cell_index`.
     pub fn find_cell(&self, cell_index: usize) -> Option<&Cell> {
         self.cells.iter().find(|cell| cell.index == cell_index)
     }
 
+    /// Returns the settings with the `pool_workers` and `groups_per_cell` that `cell` has.
+    pub fn get_cell_settings(&self, cell: &Cell) -> OperatorSettings {
+        let pool_workers = if self.settings.get_assignment().is_pool() { cell.workers.len() } else { 0 };
+        OperatorSettings { pool_workers, groups_per_cell: cell.groups.len(), ..self.settings.clone() }
+    }
+
     /// Returns the directory that lists every group.
     pub fn create_directory(&self, deployment: Digest, serial: u32, not_after: u64) -> Directory {
-        let groups_per_cell = self.settings.groups_per_cell;
-        let groups = self.cells.iter().flat_map(|cell| {
-            let members = cell.frontends.chunks(cell.frontends.len() / groups_per_cell);
-            (cell.index * groups_per_cell..).zip(members).map(|(index, members)| DirectoryGroup {
-                index: index as u32,
-                frontends: members.iter().map(|member| member.public).collect(),
-            })
+        let groups = self.cells.iter().flat_map(|cell| &cell.groups).map(|group| DirectoryGroup {
+            index: group.index as u32,
+            frontends: group.members.iter().map(|member| member.public).collect(),
         });
         Directory { deployment, serial, not_after, groups: groups.collect(), endpoints: None }
     }
 
-    /// Checks the settings and the size of every cell.
+    /// Checks the settings, the size of every cell and all indices.
     pub fn validate(&self, link_profile: &LinkProfile) -> Result<(), ConfigError> {
         self.settings.validate(link_profile)?;
-        let worker_count = self.settings.get_worker_count();
-        let frontend_count = self.settings.get_frontend_count(link_profile);
-        let mut indices = BTreeSet::new();
         check_range("the number of cells", self.cells.len(), 1..=1024)?;
+        let member_count = usize::from(link_profile.frontends_per_client);
+        let mut indices = BTreeSet::new();
         for cell in &self.cells {
             check_range("a cell's index", cell.index, 0..=Self::MAX_CELL_INDEX)?;
-            check_range("the number of a cell's workers", cell.workers.len(), worker_count..=worker_count)?;
-            check_range("the number of a cell's frontends", cell.frontends.len(), frontend_count..=frontend_count)?;
-            if !indices.insert(cell.index) {
-                return Err(ConfigError::Invalid(format!("two cells have index {}", cell.index)));
+            self.check_workers(cell)?;
+            self.get_cell_settings(cell).validate(link_profile)?;
+            for group in &cell.groups {
+                check_range("the number of a group's members", group.members.len(), member_count..=member_count)?;
+            }
+            if !cell.workers.is_sorted_by_key(|worker| worker.index)
+                || !cell.groups.is_sorted_by_key(|group| group.index)
+            {
+                let message = format!("the workers or groups of cell {} are not in ascending order", cell.index);
+                return Err(ConfigError::Invalid(message));
+            }
+            let workers = cell.workers.iter().map(|worker| ("workers", worker.index));
+            let groups = cell.groups.iter().map(|group| ("groups", group.index));
+            for (name, index) in [("cells", cell.index)].into_iter().chain(workers).chain(groups) {
+                check_range("the index of a worker or group", index, 0..=Self::MAX_MEMBER_INDEX)?;
+                if !indices.insert((name, index)) {
+                    return Err(ConfigError::Invalid(format!("two {name} have index {index}")));
+                }
             }
         }
         Ok(())
+    }
+
+    fn check_workers(&self, cell: &Cell) -> Result<(), ConfigError> {
+        if self.settings.get_assignment().is_pool() {
+            return check_range(
+                "the number of a pool's workers",
+                cell.workers.len(),
+                self.settings.parity_shards + 1..=1024,
+            );
+        }
+        let count = self.settings.get_worker_count();
+        check_range("the number of a cell's workers", cell.workers.len(), count..=count)?;
+        let indices = cell.index * count..=(cell.index + 1) * count - 1;
+        cell.workers.iter().try_for_each(|worker| check_range("a coded worker's index", worker.index, indices.clone()))
     }
 }

@@ -1,72 +1,181 @@
 //! The links of a worker or frontend to the other nodes of its operator.
+//!
+//! The format of a link between a frontend and a worker depends only on the frontend's group. Its capacity also depends
+//! on the size of the pool, but each end computes what it sends from its own topology and accepts any number of frames.
+//! So the nodes of a cell can reload a new topology in any order.
 
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use blindlist_link::{LinkTimers, PeerConfig, PeerLinks, Schedule, Shape, compute_link_offset};
-use blindlist_protocol::{ConfigError, NodeConfig, NodeId, NodeSecret, Role, STORE_COUNT, Trust};
-use blindlist_runtime::{Now, Random, Time};
+use blindlist_link::{FrameWriter, LinkTimers, PeerConfig, PeerLinks, Schedule, Shape, compute_link_offset};
+use blindlist_protocol::messages::batch::BatchLayout;
+use blindlist_protocol::{ConfigError, LinkProfile, NodeConfig, NodeId, NodeSecret, Role, STORE_COUNT, Trust};
+use blindlist_runtime::{Now, Random, Time, Transmit};
+
+use crate::create_batch_layout;
 
 /// The batch ticks without a datagram after which a worker or a frontend takes the other to be silent.
 pub(crate) const MAX_SILENT_TICKS: u32 = 3;
 
-/// Links to the three stores, at peer indices `0..STORE_COUNT`, and then to the cell's nodes of the opposite role.
+/// A link between a frontend and a worker, as one of them sees it.
+#[derive(Clone)]
+pub(crate) struct BatchLink {
+    /// The other end.
+    pub node: NodeId,
+    pub address: SocketAddr,
+    /// The frontend's group.
+    pub group_index: usize,
+    pub link_profile: LinkProfile,
+    pub layout: BatchLayout,
+}
+
+impl BatchLink {
+    pub fn get_node_index(&self) -> usize {
+        self.node.index as usize
+    }
+}
+
+/// Returns the links of a worker or frontend to the nodes of the opposite role in its cell, ordered by node index.
+pub(crate) fn list_batch_links(config: &NodeConfig, trust: &Trust) -> Result<Vec<BatchLink>, ConfigError> {
+    let (operator, (cell, _), settings) = (config.get_operator()?, config.get_cell()?, config.get_cell_settings()?);
+    let mut links = Vec::new();
+    for group in &cell.groups {
+        let link_profile = trust.link_profile();
+        let layout = create_batch_layout(link_profile, &settings)?;
+        let create_link = |role, (index, address)| BatchLink {
+            node: NodeId::new(operator, role, index),
+            address,
+            group_index: group.index,
+            link_profile: link_profile.clone(),
+            layout,
+        };
+        if config.node.role == Role::Worker {
+            links.extend(group.iter_members().map(|(index, peer)| create_link(Role::Frontend, (index, peer.internal))));
+        } else if group.iter_members().any(|(index, _)| index == config.node.index as usize) {
+            links.extend(cell.iter_workers().map(|peer| create_link(Role::Worker, peer)));
+        }
+    }
+    Ok(links)
+}
+
+/// The sender of a datagram.
+#[derive(Clone, Copy)]
+pub(crate) enum Peer {
+    /// The store with this index.
+    Store(usize),
+    /// The worker or frontend with this node index.
+    Batch(usize),
+}
+
+/// Links to the three stores, at peer indices `0..STORE_COUNT`, and to the cell's nodes of the opposite role.
 pub(crate) struct OperatorLinks {
     pub peers: PeerLinks,
     /// The tick of the links to the stores.
     pub control_schedule: Schedule,
     /// The tick of the links between frontends and workers.
     pub batch_schedule: Schedule,
-    /// When each of those links sends, by the peer's index within the cell.
+    /// When each of those links sends, by the peer's node index.
     pub batch_timers: LinkTimers<usize>,
     /// How long received datagrams may wait.
     pub coalescing_interval: Duration,
+    /// The peer index of each of those links, by the peer's node index.
+    peer_indices: BTreeMap<usize, usize>,
+    own_index: usize,
+    pacing_interval: Duration,
 }
 
 impl OperatorLinks {
+    /// Returns the links to the stores. [`Self::set_batch_links`] adds the others.
     pub fn new(
         config: &NodeConfig,
         secret: &NodeSecret,
         trust: &Trust,
         control_shape: Shape,
-        batch_shape: Shape,
         mut random: Box<dyn Random>,
         now: Now,
     ) -> Result<Self, ConfigError> {
-        let settings = &config.get_topology()?.settings;
+        let (operator, topology) = (config.get_operator()?, config.get_topology()?);
+        let settings = &topology.settings;
         let (control_interval, batch_interval) = (settings.control_interval(), settings.batch_interval());
-        let create_peer = |(node, address): (NodeId, SocketAddr)| {
-            let (shape, interval) = if node.role == Role::Store {
-                (control_shape, control_interval)
-            } else {
-                (batch_shape, batch_interval)
-            };
-            PeerConfig { id: node.into(), address, shape, interval }
+        let create_peer = |(index, address)| PeerConfig {
+            id: NodeId::new(operator, Role::Store, index).into(),
+            address,
+            shape: control_shape,
+            interval: control_interval,
         };
-        let peers: Vec<_> = list_peers(config)?.into_iter().map(create_peer).collect();
+        let stores = topology.stores.into_iter().enumerate().map(create_peer).collect();
         let [control_schedule, batch_schedule] = [control_interval, batch_interval]
             .map(|interval| Schedule::with_random_phase(now.time, interval, &mut *random));
-        let mut batch_timers = LinkTimers::new(batch_interval);
-        let spread = settings.get_pacing_interval();
-        for index in 0..peers.len() - STORE_COUNT {
-            // Each node starts with another peer. An even shift keeps the members of a group half a tick apart.
-            let offset = compute_link_offset(index + 2 * config.node.index as usize, spread);
-            batch_timers.add_link(index, batch_schedule.get_next_deadline() + offset, now.time);
-        }
-        let coalescing_interval = (spread / 8).max(batch_interval / 50);
+        let pacing_interval = settings.get_pacing_interval();
         let (identity, authorizer) = (secret.create_identity(), Arc::new(trust.clone()));
-        let peers = PeerLinks::new(config.node.into(), identity, trust.get_prologue(), authorizer, random, 0, peers);
-        Ok(Self { peers, control_schedule, batch_schedule, batch_timers, coalescing_interval })
+        Ok(Self {
+            peers: PeerLinks::new(config.node.into(), identity, trust.get_prologue(), authorizer, random, 0, stores),
+            control_schedule,
+            batch_schedule,
+            batch_timers: LinkTimers::new(batch_interval),
+            coalescing_interval: (pacing_interval / 8).max(batch_interval / 50),
+            peer_indices: BTreeMap::new(),
+            own_index: config.node.index as usize,
+            pacing_interval,
+        })
     }
 
-    /// Adopts the peer addresses of `config`, and `secret`.
+    /// Adopts the store addresses of `config`, and `secret`.
     pub fn reload(&mut self, config: &NodeConfig, secret: &NodeSecret) -> Result<(), ConfigError> {
         self.peers.set_identity(secret.create_identity());
-        for (peer_index, (_, address)) in list_peers(config)?.into_iter().enumerate() {
-            self.peers.set_address(peer_index, address);
+        for (store_index, address) in config.get_topology()?.stores.into_iter().enumerate() {
+            self.peers.set_address(store_index, address);
         }
         Ok(())
+    }
+
+    /// Adds, removes and resizes links to match `links`. The remaining ones keep their sessions and their phases.
+    pub fn set_batch_links(&mut self, links: &[BatchLink], now: Time) {
+        let mut previous = std::mem::take(&mut self.peer_indices);
+        let interval = self.batch_schedule.get_interval();
+        for link in links {
+            let shape = if link.node.role == Role::Worker { link.layout.key_shape } else { link.layout.answer_shape };
+            let peer_index = previous.remove(&link.get_node_index()).unwrap_or_else(|| {
+                // Each node starts with another peer. An even shift keeps the members of a group half a tick apart.
+                let offset = compute_link_offset(link.get_node_index() + 2 * self.own_index, self.pacing_interval);
+                let tick_time = self.batch_schedule.get_next_deadline() + offset;
+                self.batch_timers.add_link(link.get_node_index(), tick_time, now.min(tick_time));
+                self.peers.add_peer(PeerConfig { id: link.node.into(), address: link.address, shape, interval })
+            });
+            self.peers.set_address(peer_index, link.address);
+            self.peers.set_shape(peer_index, shape);
+            self.peer_indices.insert(link.get_node_index(), peer_index);
+        }
+        self.batch_timers.retain_links(|node_index| !previous.contains_key(node_index));
+        previous.into_values().for_each(|peer_index| self.peers.remove_peer(peer_index));
+    }
+
+    /// Returns the other end of the link with `peer_index`, which [`PeerLinks::handle_datagram`] has returned.
+    pub fn find_peer(&self, peer_index: usize) -> Peer {
+        if peer_index < STORE_COUNT {
+            return Peer::Store(peer_index);
+        }
+        let id = self.peers.get_config(peer_index).expect("a removed link delivers nothing").id;
+        Peer::Batch(NodeId::from_peer_id(id).expect("the ID is that of a node").index as usize)
+    }
+
+    /// Sends one tick to the worker or frontend with `node_index`, which `batch_timers` has returned.
+    pub fn send_batch_tick(
+        &mut self,
+        now: Now,
+        node_index: usize,
+        output: &mut dyn Transmit,
+        write: impl FnOnce(&mut FrameWriter),
+    ) {
+        self.peers.send_tick(now, self.peer_indices[&node_index], output, write);
+    }
+
+    /// Returns whether the worker or frontend with `node_index` has been silent for over [`MAX_SILENT_TICKS`].
+    pub fn is_silent(&self, node_index: usize, now: Now) -> bool {
+        self.peers.get_silence(self.peer_indices[&node_index], now)
+            > MAX_SILENT_TICKS * self.batch_schedule.get_interval()
     }
 
     pub fn get_next_deadline(&self) -> Time {
@@ -79,18 +188,4 @@ impl OperatorLinks {
         let timeout = 10 * self.control_schedule.get_interval();
         (0..STORE_COUNT).filter(|&index| self.peers.get_silence(index, now) < timeout).count()
     }
-}
-
-/// Returns the peers of a worker or frontend, by peer index.
-fn list_peers(config: &NodeConfig) -> Result<Vec<(NodeId, SocketAddr)>, ConfigError> {
-    let (operator, (cell, _)) = (config.get_operator()?, config.get_cell()?);
-    let name_peer = |role, (index, address)| (NodeId::new(operator, role, index), address);
-    let stores = config.get_topology()?.stores.into_iter().enumerate();
-    let mut peers: Vec<_> = stores.map(|peer| name_peer(Role::Store, peer)).collect();
-    if config.node.role == Role::Worker {
-        peers.extend(cell.iter_frontends().map(|(index, peer)| name_peer(Role::Frontend, (index, peer.internal))));
-    } else {
-        peers.extend(cell.iter_workers().map(|peer| name_peer(Role::Worker, peer)));
-    }
-    Ok(peers)
 }

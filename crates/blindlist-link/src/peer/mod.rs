@@ -104,6 +104,14 @@ impl PeerLinks {
         }
     }
 
+    /// Sends `shape` in the following ticks of a link. Its sessions continue, and the peer need not know of it.
+    pub fn set_shape(&mut self, peer_index: usize, shape: Shape) {
+        shape.assert_valid();
+        if let Ok(link) = get_link_mut(&mut self.links, peer_index) {
+            link.config.shape = shape;
+        }
+    }
+
     /// Decrypts `datagram` in place and returns its peer's index and its frames if it is authentic and new.
     pub fn handle_datagram<'a>(
         &mut self,

@@ -41,7 +41,7 @@ use self::tags::SlotTagger;
 use self::versions::VersionSet;
 use self::workers::Workers;
 use crate::keys::{KeyStatus, NodeKeys};
-use crate::operator_links::OperatorLinks;
+use crate::operator_links::{OperatorLinks, Peer, list_batch_links};
 use crate::peer_errors::MalformedFrame;
 use crate::{Resources, StartError};
 
@@ -78,7 +78,7 @@ impl Frontend {
         let keys = NodeKeys::open(config, Role::Frontend, &secret, &resources, now)?;
         let trust = Arc::clone(keys.trust());
         let link_profile = trust.link_profile();
-        let settings = &config.get_topology()?.settings;
+        let settings = &config.get_cell_settings()?;
         let layout = ClientLayout::new(link_profile)?;
         let ticket_key = (secret.ticket_key.as_ref())
             .ok_or_else(|| ConfigError::Invalid(format!("the secret of {} lacks ticket_key", config.node)))?;
@@ -108,11 +108,11 @@ impl Frontend {
         let (client_count, max_lateness) =
             (settings.get_leases_per_batch(link_profile), link_profile.request_interval() / 4);
         let interval = settings.batch_interval();
-        Ok(Self {
+        let mut frontend = Self {
             layout,
             listener,
             pacer: ClientPacer::new(client_count, interval, max_lateness.max(interval), &mut *random),
-            links: OperatorLinks::new(config, &secret, &trust, control_shape, workers.layout.key_shape, random, now)?,
+            links: OperatorLinks::new(config, &secret, &trust, control_shape, random, now)?,
             clients: ClientSet::new(link_profile, settings, leases, SlotTagger::new(ticket_key, group_index)),
             versions: VersionSet::new(Arc::clone(&trust), settings, now.time),
             workers,
@@ -123,7 +123,9 @@ impl Frontend {
             member_index,
             counters: FrontendCounters::default(),
             keys,
-        })
+        };
+        frontend.update_cell(config, now.time)?;
+        Ok(frontend)
     }
 
     /// Adopts `secret` other than its ticket key, and `config`, which [`NodeConfig::check_reload`] has accepted.
@@ -133,7 +135,17 @@ impl Frontend {
         self.keys.reload(config, secret, now)?;
         self.listener.set_identity(secret.create_identity());
         self.links.reload(config, secret)?;
+        self.update_cell(config, now.time)?;
         self.directories = load_directories(config, self.keys.trust(), now)?;
+        Ok(())
+    }
+
+    /// Adopts the workers of the cell in `config`.
+    fn update_cell(&mut self, config: &NodeConfig, now: Time) -> Result<(), ConfigError> {
+        let (links, assignment) =
+            (list_batch_links(config, self.keys.trust())?, config.get_cell_settings()?.get_assignment());
+        self.links.set_batch_links(&links, now);
+        self.workers.set_links(&links, assignment);
         Ok(())
     }
 
@@ -198,23 +210,23 @@ impl Frontend {
         }
     }
 
-    fn handle_peer_frame(&mut self, now: Time, peer_index: usize, kind: u8, body: &[u8]) -> Result<(), MalformedFrame> {
-        match (peer_index.checked_sub(STORE_COUNT), kind) {
-            (Some(worker_index), AnswerHeader::KIND) => {
+    fn handle_peer_frame(&mut self, now: Time, peer: Peer, kind: u8, body: &[u8]) -> Result<(), MalformedFrame> {
+        match (peer, kind) {
+            (Peer::Batch(worker_index), AnswerHeader::KIND) => {
                 let (header, part) = self.workers.layout.parse_answer(body).ok_or(MalformedFrame)?;
                 self.workers.store_answer(now, self.clients.find_answers(&header.address), worker_index, header, part);
             }
-            (Some(worker_index), WorkerStatus::KIND) => {
-                self.workers.health.handle_status(worker_index, WorkerStatus::decode_frame(body)?);
+            (Peer::Batch(worker_index), WorkerStatus::KIND) => {
+                self.workers.handle_status(worker_index, WorkerStatus::decode_frame(body)?);
             }
-            (None, FreshnessGrant::KIND) => {
+            (Peer::Store(store_index), FreshnessGrant::KIND) => {
                 let grant = FreshnessGrant::decode_frame(body)?;
                 if grant.request.incarnation == self.links.peers.local_incarnation() {
-                    self.versions.handle_grant(now, peer_index, &grant);
+                    self.versions.handle_grant(now, store_index, &grant);
                 }
             }
-            (None, KeyFragmentHeader::KIND) => self.keys.handle_fragment(peer_index, body)?,
-            (None, FRAME_LANE_CHUNK) => self.versions.handle_chunk(peer_index, body),
+            (Peer::Store(store_index), KeyFragmentHeader::KIND) => self.keys.handle_fragment(store_index, body)?,
+            (Peer::Store(store_index), FRAME_LANE_CHUNK) => self.versions.handle_chunk(store_index, body),
             _ => return Err(MalformedFrame),
         }
         Ok(())
@@ -233,7 +245,7 @@ impl Frontend {
 
     fn send_keys(&mut self, now: Now, output: &mut dyn Transmit) {
         while let Some(worker_index) = self.links.batch_timers.poll_link(now.time) {
-            self.links.peers.send_tick(now, STORE_COUNT + worker_index, output, |writer| {
+            self.links.send_batch_tick(now, worker_index, output, |writer| {
                 self.workers.write_keys(now.time, worker_index, writer);
             });
         }
@@ -245,8 +257,9 @@ impl Node for Frontend {
         if socket == PUBLIC_SOCKET {
             self.handle_client_datagram(now, source, datagram);
         } else if let Some((peer_index, frames)) = self.links.peers.handle_datagram(now, source, datagram) {
+            let peer = self.links.find_peer(peer_index);
             for (kind, body) in frames {
-                let result = self.handle_peer_frame(now.time, peer_index, kind, body);
+                let result = self.handle_peer_frame(now.time, peer, kind, body);
                 self.counters.malformed_frames += u64::from(result.is_err());
             }
         }

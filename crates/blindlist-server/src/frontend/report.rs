@@ -108,9 +108,9 @@ pub struct FrontendReport {
     /// Whether enough of the usable workers receive the frontend's datagrams and scan, apart from a short stall.
     #[serde(default)]
     pub has_answering_workers: bool,
-    /// The indices within the cell of the workers that are left out for wrong data.
+    /// The node indices of the workers that are left out for wrong data.
     pub excluded_workers: Vec<usize>,
-    /// The indices within the cell of the workers that are silent, empty, stalled or left out.
+    /// The node indices of the workers that are silent, empty, stalled or left out.
     pub unusable_workers: Vec<usize>,
     /// How long before `reply_timeout_ms` the slots became decodable.
     pub deadline_margin: MarginHistogram,

@@ -28,6 +28,8 @@ const SILENCE_TICKS: u32 = 10;
 /// A worker or frontend.
 struct Member {
     link_index: usize,
+    /// For a worker, the index of its cell and that of its set within the cell.
+    set_id: (usize, usize),
     tick: u64,
     lane: LaneSender,
     status: WorkerStatus,
@@ -91,30 +93,35 @@ impl Cells {
 
     /// Adds and removes links to match `topology`. The remaining links keep their sessions.
     pub fn set_topology(&mut self, topology: &Topology) {
-        let mut addresses: BTreeMap<NodeId, SocketAddr> = BTreeMap::new();
+        let mut addresses: BTreeMap<NodeId, (SocketAddr, (usize, usize))> = BTreeMap::new();
         let get_node = |role, index| NodeId::new(self.operator, role, index);
         for cell in &topology.cells {
-            addresses.extend(cell.iter_workers().map(|(index, address)| (get_node(Role::Worker, index), address)));
-            addresses
-                .extend(cell.iter_frontends().map(|(index, peer)| (get_node(Role::Frontend, index), peer.internal)));
+            let set_size = topology.get_cell_settings(cell).get_assignment().get_set_size();
+            for (position, (index, address)) in cell.iter_workers().enumerate() {
+                addresses.insert(get_node(Role::Worker, index), (address, (cell.index, position / set_size)));
+            }
+            for (index, peer) in cell.iter_frontends() {
+                addresses.insert(get_node(Role::Frontend, index), (peer.internal, (cell.index, 0)));
+            }
         }
         self.members.retain(|node, member| {
             match addresses.get(node) {
-                Some(&address) => self.links.set_address(member.link_index, address),
+                Some(&(address, _)) => self.links.set_address(member.link_index, address),
                 None => self.links.remove_peer(member.link_index),
             }
             addresses.contains_key(node)
         });
         self.timers.retain_links(|node| addresses.contains_key(node));
-        for (node, address) in addresses {
+        for (node, (address, set_id)) in addresses {
             let shape =
                 if node.role == Role::Worker { self.shapes.store_to_worker } else { self.shapes.store_to_frontend };
             let config = PeerConfig { id: node.into(), address, shape, interval: self.schedule.get_interval() };
-            self.members.entry(node).or_insert_with(|| {
+            let member = self.members.entry(node).or_insert_with(|| {
                 let offset = compute_link_offset(node.index as usize, config.interval);
                 self.timers.add_link(node, self.schedule.get_next_deadline() + offset, self.last_poll_time);
                 Member {
                     link_index: self.links.add_peer(config),
+                    set_id,
                     tick: 0,
                     lane: LaneSender::new(),
                     status: WorkerStatus::default(),
@@ -123,6 +130,7 @@ impl Cells {
                     known_version: None,
                 }
             });
+            member.set_id = set_id;
         }
         self.nodes_by_link = self.members.iter().map(|(&node, member)| (member.link_index, node)).collect();
     }
@@ -222,9 +230,9 @@ impl Cells {
     /// Returns whether every set of workers that can serve the version `parent` can serve `staged` too.
     pub fn can_serve_successor(&self, parent: VersionId, staged: VersionId, now: Now) -> bool {
         let assignment = self.settings.get_assignment();
-        let mut holder_counts: BTreeMap<usize, [usize; 2]> = BTreeMap::new();
-        for (node, member) in self.iter_responsive(Role::Worker, now) {
-            let counts = holder_counts.entry(node.index as usize / assignment.get_set_size()).or_default();
+        let mut holder_counts: BTreeMap<_, [usize; 2]> = BTreeMap::new();
+        for (_, member) in self.iter_responsive(Role::Worker, now) {
+            let counts = holder_counts.entry(member.set_id).or_default();
             for (count, version) in counts.iter_mut().zip([parent, staged]) {
                 *count += usize::from(member.status.held.contains(&version.get_key()));
             }

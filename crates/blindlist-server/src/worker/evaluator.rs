@@ -1,16 +1,17 @@
 //! The path of a key through a worker: de-duplication, the hand-over to the scan job and the answer queues.
 
-use std::collections::{HashMap, VecDeque};
+use std::collections::{BTreeMap, HashMap, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use blindlist_dpf::get_key_size;
 use blindlist_protocol::messages::batch::{BatchLayout, KeyHeader};
-use blindlist_protocol::{ConfigError, LinkProfile, OperatorSettings, SlotFormat};
+use blindlist_protocol::{ConfigError, LinkProfile, OperatorSettings, SlotFormat, VersionKey};
 use blindlist_runtime::{Executor, Time};
 use blindlist_scan::SliceSpec;
 use serde::{Deserialize, Serialize};
+use zerocopy::FromBytes;
 
 use super::WorkerOptions;
 use super::batch::{Answer, Destination, Query, ScanContext};
@@ -18,6 +19,8 @@ use super::load::LoadControl;
 use super::rotation::Rotation;
 use super::scan_job::ScanJob;
 use super::table::VersionSlices;
+use crate::operator_links::BatchLink;
+use crate::peer_errors::MalformedFrame;
 
 /// What became of the keys that a worker received.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -33,25 +36,33 @@ pub struct EvaluatorCounters {
     pub expired: u64,
 }
 
+/// The links to the members of one frontend group.
+struct GroupLinks {
+    format: SlotFormat,
+    layout: BatchLayout,
+    /// The second member gets a request, and answers it, this much later than the first.
+    member_delay: Duration,
+    /// The node index of each member, and the answers that its link has not carried, oldest first.
+    queues: Vec<(usize, VecDeque<Arc<Answer>>)>,
+}
+
 pub(super) struct Evaluator {
     job: Arc<ScanJob>,
-    format: SlotFormat,
     subtables: Range<usize>,
-    layout: BatchLayout,
     /// The queries that have not been handed to the job.
     arrivals: Vec<Query>,
     /// Whether the job ran after the last hand-over.
     is_busy: bool,
     pub load: LoadControl,
-    /// For each frontend, the answers that its link has not carried, oldest first.
-    answers: Vec<VecDeque<Arc<Answer>>>,
-    member_count: usize,
+    /// By group index.
+    groups: BTreeMap<usize, GroupLinks>,
+    /// The group index of each frontend, by its node index.
+    group_indices: BTreeMap<usize, usize>,
     /// The key tag of each owner tag in the current and the previous `reply_timeout`, so that a slot is evaluated once.
     seen_tags: [HashMap<[u8; 8], [u8; 8]>; 2],
     next_tag_rotation: Time,
-    max_backlog: usize,
-    /// The second member of a group gets a request, and answers it, this much later than the first.
-    member_delay: Duration,
+    max_backlog_ticks: usize,
+    batch_interval: Duration,
     reply_timeout: Duration,
     pub counters: EvaluatorCounters,
 }
@@ -67,9 +78,7 @@ impl Evaluator {
     ) -> Result<Self, ConfigError> {
         let format = link_profile.get_slot_format();
         Ok(Self {
-            format,
             subtables: specs[0].subtable()..specs[specs.len() - 1].subtable() + 1,
-            layout,
             arrivals: Vec::new(),
             is_busy: false,
             load: LoadControl::new(
@@ -79,16 +88,31 @@ impl Evaluator {
                 options.backend.get_block_key_count(&specs[0].coding()),
             ),
             job: ScanJob::new(Rotation::new(ScanContext::new(options.scanner, format, &specs)), executor),
-            answers: vec![VecDeque::new(); settings.get_frontend_count(link_profile)],
-            member_count: link_profile.frontends_per_client.into(),
+            groups: BTreeMap::new(),
+            group_indices: BTreeMap::new(),
             seen_tags: Default::default(),
             next_tag_rotation: Time::default(),
-            max_backlog: layout.slot_count
-                * (settings.reply_timeout_ms / settings.batch_interval_ms / 2).max(2) as usize,
-            member_delay: settings.batch_interval() + link_profile.get_member_stagger(),
+            max_backlog_ticks: (settings.reply_timeout_ms / settings.batch_interval_ms / 2).max(2) as usize,
+            batch_interval: settings.batch_interval(),
             reply_timeout: settings.reply_timeout(),
             counters: EvaluatorCounters::default(),
         })
+    }
+
+    /// Adopts the links to the frontends. A group that keeps its slot format keeps its queued answers.
+    pub fn set_links(&mut self, links: &[BatchLink]) {
+        let mut previous = std::mem::take(&mut self.groups);
+        for members in links.chunk_by(|left, right| left.group_index == right.group_index) {
+            let BatchLink { group_index, link_profile, layout, .. } = &members[0];
+            let format = link_profile.get_slot_format();
+            let kept = previous.remove(group_index).filter(|group| group.format == format);
+            let mut kept_queues = BTreeMap::from_iter(kept.into_iter().flat_map(|group| group.queues));
+            let indices = members.iter().map(BatchLink::get_node_index);
+            let queues = indices.map(|index| (index, kept_queues.remove(&index).unwrap_or_default())).collect();
+            let member_delay = self.batch_interval + link_profile.get_member_stagger();
+            self.groups.insert(*group_index, GroupLinks { format, layout: *layout, member_delay, queues });
+        }
+        self.group_indices = links.iter().map(|link| (link.get_node_index(), link.group_index)).collect();
     }
 
     /// Returns the keys that the scan is evaluating.
@@ -96,22 +120,26 @@ impl Evaluator {
         self.job.count_active_queries()[0]
     }
 
-    pub fn handle_key(
+    /// Handles the `body` of a key frame from the frontend with the node index `frontend_index`.
+    pub fn handle_key<'a>(
         &mut self,
         now: Time,
         frontend_index: usize,
-        version: Option<&Arc<VersionSlices>>,
-        header: &KeyHeader,
-        keys: &[u8],
-    ) {
-        let Some(version) = version else {
+        body: &[u8],
+        find_version: impl FnOnce(VersionKey) -> Option<&'a Arc<VersionSlices>>,
+    ) -> Result<(), MalformedFrame> {
+        let group_index = self.group_indices[&frontend_index];
+        let GroupLinks { format, layout, .. } = &self.groups[&group_index];
+        let frame = KeyHeader::ref_from_prefix(body).ok().filter(|(_, keys)| keys.len() == layout.keys_size);
+        let (header, keys) = frame.ok_or(MalformedFrame)?;
+        let Some(version) = find_version(header.version) else {
             self.counters.unknown_version += 1;
-            return;
+            return Ok(());
         };
-        let (address, group_index) = (header.address, frontend_index / self.member_count);
+        let address = header.address;
         if let Some(key_tag) = self.seen_tags.iter().find_map(|seen_tags| seen_tags.get(&address.owner_tag)) {
             self.counters.conflicting += u64::from(*key_tag != address.key_tag);
-            return;
+            return Ok(());
         }
         self.seen_tags[0].insert(address.owner_tag, address.key_tag);
         let deadline = now + Duration::from_millis(header.timeout_ms.get().into());
@@ -119,18 +147,19 @@ impl Evaluator {
         let key_size = get_key_size(geometry.row_count());
         let mut subtable_keys = vec![0; self.subtables.len() * key_size];
         for (subtable, key) in self.subtables.clone().zip(subtable_keys.chunks_mut(key_size)) {
-            self.format.write_subtable_key(&version.prg, geometry, keys, subtable, key);
+            format.write_subtable_key(&version.prg, geometry, keys, subtable, key);
         }
         let uses_spare_capacity = header.priority == KeyHeader::SPARE_PRIORITY;
         let destination = Destination { group_index, address, deadline, uses_spare_capacity };
         self.load.record_arrivals(1);
         self.arrivals.push(Query {
             priority: header.priority,
-            stripe_index: self.format.get_stripe(address.sequence.get(), address.slot_index.get()).index(),
+            stripe_index: format.get_stripe(address.sequence.get(), address.slot_index.get()).index(),
             version: Arc::clone(version),
             keys: subtable_keys,
-            answer: Answer { destination, bytes: vec![0; self.layout.answer_size] },
+            answer: Answer { destination, bytes: vec![0; layout.answer_size] },
         });
+        Ok(())
     }
 
     /// Moves the results of the scan job to the links' queues.
@@ -143,10 +172,13 @@ impl Evaluator {
             self.load.record_step(step.scanned_count);
             self.counters.evaluated += step.answers.len() as u64;
             for answer in step.answers.into_iter().map(Arc::new) {
+                // A reload may have removed the group, or changed its format, during the scan.
+                let group = self.groups.get_mut(&answer.destination.group_index);
+                let Some(group) = group.filter(|group| group.layout.answer_size == answer.bytes.len()) else {
+                    continue;
+                };
                 // Every member gets every answer, so a key that reached the worker through one of them serves both.
-                let queues =
-                    &mut self.answers[answer.destination.group_index * self.member_count..][..self.member_count];
-                queues.iter_mut().for_each(|queue| queue.push_back(Arc::clone(&answer)));
+                group.queues.iter_mut().for_each(|(_, queue)| queue.push_back(Arc::clone(&answer)));
             }
         }
         self.load.update_weight(self.job.count_active_queries());
@@ -163,18 +195,24 @@ impl Evaluator {
         self.is_busy = self.job.submit_queries(now, &mut self.arrivals, limits).unwrap_or(self.is_busy);
     }
 
-    /// Returns the answers for one tick of the link to the frontend at `frontend_index` within the cell.
+    /// Returns the layout of the link to the frontend with the node index `frontend_index`, and the answers for one tick.
     ///
     /// Old answers are dropped first, so that a worker is useful again soon after a pause.
-    pub fn take_answers(&mut self, now: Time, frontend_index: usize) -> impl Iterator<Item = Arc<Answer>> {
-        let answers = &mut self.answers[frontend_index];
+    pub fn take_answers(
+        &mut self,
+        now: Time,
+        frontend_index: usize,
+    ) -> (BatchLayout, impl Iterator<Item = Arc<Answer>>) {
+        let group = self.groups.get_mut(&self.group_indices[&frontend_index]).expect("every frontend has a group");
+        let member_index = group.queues.partition_point(|(index, _)| *index < frontend_index);
+        let (answers, slot_count) = (&mut group.queues[member_index].1, group.layout.slot_count);
         let count = answers.len();
-        answers.retain(|answer| now - answer.destination.deadline <= self.member_delay);
-        trim_backlog(answers, self.layout.slot_count, self.max_backlog);
-        if frontend_index.is_multiple_of(self.member_count) {
+        answers.retain(|answer| now - answer.destination.deadline <= group.member_delay);
+        trim_backlog(answers, slot_count, slot_count * self.max_backlog_ticks);
+        if member_index == 0 {
             self.counters.expired += (count - answers.len()) as u64;
         }
-        answers.drain(..answers.len().min(self.layout.slot_count))
+        (group.layout, answers.drain(..answers.len().min(slot_count)))
     }
 }
 

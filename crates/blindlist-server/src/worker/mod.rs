@@ -22,14 +22,13 @@ use std::time::Duration;
 
 use blindlist_link::{FRAME_LANE_CHUNK, LinkCounters};
 use blindlist_protocol::messages::Message;
-use blindlist_protocol::messages::batch::{BatchLayout, KeyHeader};
+use blindlist_protocol::messages::batch::KeyHeader;
 use blindlist_protocol::messages::control::{ControlShapes, SliceAssignment, WorkerStatus};
 use blindlist_protocol::messages::keys::KeyFragmentHeader;
 use blindlist_protocol::{ConfigError, NodeConfig, NodeSecret, Role, STORE_COUNT};
 use blindlist_runtime::{Node, Now, SocketIndex, Time, Transmit};
 use blindlist_scan::{Backend, Scanner};
 use serde::{Deserialize, Serialize};
-use zerocopy::FromBytes;
 
 use self::evaluator::Evaluator;
 pub use self::evaluator::EvaluatorCounters;
@@ -37,7 +36,7 @@ use self::slices::SliceSet;
 use self::table_files::TableFiles;
 use self::table_format::TableFormats;
 use crate::keys::{KeyStatus, NodeKeys};
-use crate::operator_links::{MAX_SILENT_TICKS, OperatorLinks};
+use crate::operator_links::{OperatorLinks, Peer, list_batch_links};
 use crate::peer_errors::MalformedFrame;
 use crate::peer_traffic::{PeerTraffic, list_peer_traffic};
 use crate::{Resources, StartError, create_batch_layout};
@@ -90,7 +89,6 @@ pub struct Worker {
     links: OperatorLinks,
     slices: SliceSet,
     evaluator: Evaluator,
-    layout: BatchLayout,
     malformed_frame_count: u64,
 }
 
@@ -107,35 +105,37 @@ impl Worker {
         let keys = NodeKeys::open(config, Role::Worker, &secret, &resources, now)?;
         let trust = keys.trust().clone();
         let link_profile = trust.link_profile();
-        let settings = &config.get_topology()?.settings;
+        let settings = &config.get_cell_settings()?;
         let (_, worker_index) = config.get_cell()?;
         let control_shape = ControlShapes::new(settings)?.worker_to_store;
         let layout = create_batch_layout(link_profile, settings)?;
         let formats = TableFormats::new(options.backend, Arc::clone(&trust), settings, worker_index)?;
         let specs = formats.max_format.specs.clone();
         let files = TableFiles::new(resources.disk, &config.trust, settings, worker_index, formats);
-        Ok(Self {
+        let mut worker = Self {
             keys,
-            links: OperatorLinks::new(
-                config,
-                &secret,
-                &trust,
-                control_shape,
-                layout.answer_shape,
-                resources.random,
-                now,
-            )?,
+            links: OperatorLinks::new(config, &secret, &trust, control_shape, resources.random, now)?,
             slices: SliceSet::new(files, resources.disk_executor, &trust, settings, worker_index, now.time),
             evaluator: Evaluator::new(link_profile, settings, layout, specs, options, resources.compute_executor)?,
-            layout,
             malformed_frame_count: 0,
-        })
+        };
+        worker.update_cell(config, now.time)?;
+        Ok(worker)
     }
 
     /// Adopts `secret`, and the key statements and peers of `config`, which [`NodeConfig::check_reload`] has accepted.
     pub fn reload(&mut self, config: &NodeConfig, secret: &NodeSecret, now: Now) -> Result<(), ConfigError> {
         self.keys.reload(config, secret, now)?;
-        self.links.reload(config, secret)
+        self.links.reload(config, secret)?;
+        self.update_cell(config, now.time)
+    }
+
+    /// Adopts the frontends and the size of the cell in `config`.
+    fn update_cell(&mut self, config: &NodeConfig, now: Time) -> Result<(), ConfigError> {
+        let links = list_batch_links(config, self.keys.trust())?;
+        self.links.set_batch_links(&links, now);
+        self.evaluator.set_links(&links);
+        Ok(())
     }
 
     /// Returns the state of the node's keys.
@@ -175,20 +175,15 @@ impl Worker {
         }
     }
 
-    fn handle_frame(&mut self, now: Time, peer_index: usize, kind: u8, body: &[u8]) -> Result<(), MalformedFrame> {
-        match (peer_index.checked_sub(STORE_COUNT), kind) {
-            (None, SliceAssignment::KIND) => {
-                self.slices.handle_assignment(now, peer_index, SliceAssignment::decode_frame(body)?);
+    fn handle_frame(&mut self, now: Time, peer: Peer, kind: u8, body: &[u8]) -> Result<(), MalformedFrame> {
+        match (peer, kind) {
+            (Peer::Store(store_index), SliceAssignment::KIND) => {
+                self.slices.handle_assignment(now, store_index, SliceAssignment::decode_frame(body)?);
             }
-            (None, KeyFragmentHeader::KIND) => self.keys.handle_fragment(peer_index, body)?,
-            (None, FRAME_LANE_CHUNK) => self.slices.handle_chunk(now, peer_index, body),
-            (Some(frontend_index), KeyHeader::KIND) => {
-                let (header, key) = KeyHeader::ref_from_prefix(body)
-                    .ok()
-                    .filter(|(_, key)| key.len() == self.layout.keys_size)
-                    .ok_or(MalformedFrame)?;
-                let version = self.slices.find_version(header.version);
-                self.evaluator.handle_key(now, frontend_index, version, header, key);
+            (Peer::Store(store_index), KeyFragmentHeader::KIND) => self.keys.handle_fragment(store_index, body)?,
+            (Peer::Store(store_index), FRAME_LANE_CHUNK) => self.slices.handle_chunk(now, store_index, body),
+            (Peer::Batch(frontend_index), KeyHeader::KIND) => {
+                self.evaluator.handle_key(now, frontend_index, body, |key| self.slices.find_version(key))?;
             }
             _ => return Err(MalformedFrame),
         }
@@ -202,15 +197,14 @@ impl Worker {
     /// Sends the ticks that are due on the links to frontends.
     fn send_answers(&mut self, now: Now, output: &mut dyn Transmit) {
         let mut status = self.create_status_frame();
-        let (weight, timeout) = (status.speed, MAX_SILENT_TICKS * self.links.batch_schedule.get_interval());
+        let weight = status.speed;
         while let Some(frontend_index) = self.links.batch_timers.poll_link(now.time) {
-            let (peer_index, answers) =
-                (STORE_COUNT + frontend_index, self.evaluator.take_answers(now.time, frontend_index));
+            let (layout, answers) = self.evaluator.take_answers(now.time, frontend_index);
             // A frontend whose keys do not arrive would otherwise keep sending them here.
-            status.speed = if self.links.peers.get_silence(peer_index, now) > timeout { 0 } else { weight };
-            self.links.peers.send_tick(now, peer_index, output, |writer| {
+            status.speed = if self.links.is_silent(frontend_index, now) { 0 } else { weight };
+            self.links.send_batch_tick(now, frontend_index, output, |writer| {
                 status.write_frame(writer);
-                answers.for_each(|answer| self.layout.write_answer(writer, answer.destination.address, &answer.bytes));
+                answers.for_each(|answer| layout.write_answer(writer, answer.destination.address, &answer.bytes));
             });
         }
     }
@@ -219,8 +213,9 @@ impl Worker {
 impl Node for Worker {
     fn handle_datagram(&mut self, now: Now, _socket: SocketIndex, source: SocketAddr, datagram: &mut [u8]) {
         let Some((peer_index, frames)) = self.links.peers.handle_datagram(now, source, datagram) else { return };
+        let peer = self.links.find_peer(peer_index);
         for (kind, body) in frames {
-            if self.handle_frame(now.time, peer_index, kind, body).is_err() {
+            if self.handle_frame(now.time, peer, kind, body).is_err() {
                 self.malformed_frame_count += 1;
             }
         }

@@ -50,7 +50,7 @@ impl FaultyWorker {
         });
         let (identity, prologue) = (secret.create_identity(), trust.get_prologue());
         let mut batch_timers = LinkTimers::new(settings.batch_interval());
-        for index in 0..cell.frontends.len() {
+        for index in 0..cell.iter_frontends().count() {
             batch_timers.add_link(
                 index,
                 now.time + compute_link_offset(index, settings.get_pacing_interval()),
@@ -70,7 +70,7 @@ impl FaultyWorker {
             control_schedule: Schedule::new(now.time, settings.control_interval()),
             batch_timers,
             status: WorkerStatus { held: Vec::new(), speed: 1000 },
-            pending_slots: vec![Vec::new(); cell.frontends.len()],
+            pending_slots: vec![Vec::new(); cell.iter_frontends().count()],
             layout,
             answer: vec![0; layout.answer_size],
             random,

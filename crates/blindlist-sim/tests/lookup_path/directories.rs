@@ -57,7 +57,8 @@ fn start_cluster(directories: [(u32, u32); 2]) -> Cluster {
 /// The frontends of `silent_operators` do not hear the client.
 fn change_network(cluster: &mut Cluster, silent_operators: &[Operator]) -> Vec<usize> {
     let (host, (sender, receiver)) = (cluster.clients[0].0, std::sync::mpsc::channel());
-    let frontends = cluster.deployment.topologies[0].cells[0].frontends.clone();
+    let frontends =
+        Vec::from_iter(cluster.deployment.topologies[0].cells[0].iter_frontends().map(|(_, addresses)| addresses));
     cluster.world.set_send_observer(move |sent| {
         frontends.iter().position(|frontend| frontend.public == sent.destination).map(|index| sender.send(index / 2));
     });

@@ -333,7 +333,7 @@ fn find_frontend(cluster: &mut Cluster) -> HostId {
 fn paused_client_keeps_its_sessions_and_sends_no_burst() {
     let (mut cluster, frontend_index) = start_with_spare_cell(18);
     let (client, (sender, receiver)) = (cluster.clients[0].0, std::sync::mpsc::channel());
-    let frontend = cluster.deployment.topologies[0].cells[frontend_index / 2].frontends[0].public;
+    let frontend = cluster.deployment.topologies[0].cells[frontend_index / 2].groups[0].members[0].public;
     cluster.world.set_send_observer(move |sent| {
         if sent.host == client && sent.destination == frontend {
             sender.send(()).unwrap();

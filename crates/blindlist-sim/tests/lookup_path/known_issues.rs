@@ -30,7 +30,7 @@ fn count_requests(cluster: &mut Cluster, destination: SocketAddr) -> [usize; 4] 
 #[should_panic(expected = "a join sends more requests than a later tick")]
 fn known_issue_410_join_has_the_pace_of_later_ticks() {
     let mut cluster = start_cluster();
-    let frontend = cluster.deployment.topologies[0].cells[0].frontends[0].public;
+    let frontend = cluster.deployment.topologies[0].cells[0].groups[0].members[0].public;
     let counts = count_requests(&mut cluster, frontend);
     assert!(counts[3] > 0);
     assert_eq!(counts[0], counts[3], "a join sends more requests than a later tick");

@@ -49,7 +49,8 @@ impl ManualClient {
     pub fn connect(cluster: &mut Cluster, index: u8) -> Self {
         let trust = Arc::new(Trust::new(&cluster.deployment.trust).unwrap());
         let ClientLayout { request_shape, slot, .. } = ClientLayout::new(trust.link_profile()).unwrap();
-        let frontends = cluster.deployment.topologies[0].cells[0].frontends.clone();
+        let frontends =
+            Vec::from_iter(cluster.deployment.topologies[0].cells[0].iter_frontends().map(|(_, addresses)| addresses));
         let host = cluster.world.add_host(&[([10, 4, 0, index], 1).into()], move |context| {
             let create_link = |index: usize, shape: Shape| {
                 let frontend = NodeId::new(Operator::A, Role::Frontend, index).into();

@@ -51,7 +51,8 @@ fn repeated_pauses_of_both_members_end_no_lease_in_a_half_empty_group() {
         let mut cluster = start_fleet(TICK, 500, 1000, 2);
         let members = [0, 1].map(|index| cluster.get_host(Operator::A, Role::Frontend, index));
         let clients = Vec::from_iter(cluster.clients.iter().map(|client| client.0));
-        let frontends = cluster.deployment.topologies[0].cells[0].frontends.clone();
+        let frontends =
+            Vec::from_iter(cluster.deployment.topologies[0].cells[0].iter_frontends().map(|(_, addresses)| addresses));
         let (sender, requests) = std::sync::mpsc::channel();
         cluster.world.set_send_observer(move |sent| {
             if is_tick_first && frontends.iter().any(|frontend| frontend.public == sent.destination) {
@@ -106,7 +107,7 @@ fn late_request_costs_no_later_slot() {
 fn responses_stay_within_half_a_tick_of_their_time_when_a_client_replaces_its_session() {
     const TICK: Duration = Duration::from_secs(4);
     let mut cluster = start_fleet(TICK, 0, 100, 4);
-    let frontend = cluster.deployment.topologies[0].cells[0].frontends[0].public;
+    let frontend = cluster.deployment.topologies[0].cells[0].groups[0].members[0].public;
     let client = ManualClient::connect(&mut cluster, 1);
     let ticket = Some(client.obtain_ticket(&mut cluster, 0));
     let (sender, receiver) = std::sync::mpsc::channel();

@@ -26,7 +26,7 @@ pub fn start_sessions(
     member_count: usize,
 ) -> HostId {
     let trust = Arc::new(Trust::new(&cluster.deployment.trust).unwrap());
-    let frontends = &cluster.deployment.topologies[0].cells[0].frontends[..member_count];
+    let frontends = &cluster.deployment.topologies[0].cells[0].groups[0].members[..member_count];
     let addresses = Vec::from_iter(frontends.iter().map(|frontend| frontend.public));
     // A simulated public address, so that the limit on leases applies.
     let host = cluster.world.add_host(&[([203, 0, 113, 7], 1).into()], move |context| {

@@ -31,7 +31,7 @@ pub fn start_scripted_client(
     intents: Vec<Intent>,
 ) -> HostId {
     let trust = Arc::new(Trust::new(&cluster.deployment.trust).unwrap());
-    let address = cluster.deployment.topologies[0].cells[0].frontends[0].public;
+    let address = cluster.deployment.topologies[0].cells[0].groups[0].members[0].public;
     let frontend = NodeId::new(Operator::A, Role::Frontend, 0).into();
     let host = cluster.world.add_host(&[(source, 1).into()], move |context| {
         let create_link = |route| ClientLink::new(address, frontend, SHAPE, route, trust.get_prologue(), trust.clone());

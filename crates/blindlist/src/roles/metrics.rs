@@ -44,7 +44,7 @@ fn add_frontend_metrics(metrics: &mut Metrics, report: &FrontendReport) {
     let RefusalCounters { version_not_served, inconsistent, too_few_workers, timeout } = counters.refusals;
     let refusals = [("version_not_served", version_not_served), ("inconsistent", inconsistent), ("too_few_workers", too_few_workers), ("timeout", timeout)];
     let workers = report.peer_traffic.iter().map(|traffic| traffic.peer).filter(|peer| peer.role == Role::Worker);
-    let exclusions = workers.enumerate().map(|(index, worker)| (worker, report.excluded_workers.contains(&index)));
+    let exclusions = workers.map(|worker| (worker, report.excluded_workers.contains(&(worker.index as usize))));
     let validity_ms = report.versions.last().map_or(0, |version| version.validity_ms);
     add_link_metrics(metrics, &report.links, report.skipped_tick_count);
     metrics.add_gauge("directory_expiry_timestamp_seconds", "When the served directory expires").set_count(directory.not_after);

@@ -19,6 +19,7 @@ const MAX_MISSED_PROBE_COUNT: u8 = 3;
 
 #[derive(Clone, Default)]
 struct WorkerState {
+    node_index: usize,
     /// Its speed is the last one other than 0.
     status: WorkerStatus,
     /// The ticks for which the worker has reported a speed of 0, if it does.
@@ -45,6 +46,7 @@ pub(in crate::frontend) enum Coverage {
 
 pub(in crate::frontend) struct WorkerHealth {
     assignment: WorkerAssignment,
+    /// Ordered by node index.
     workers: Vec<WorkerState>,
     /// The usable workers of the weakest set, as of the last tick.
     min_usable_count: usize,
@@ -59,10 +61,9 @@ pub(in crate::frontend) struct WorkerHealth {
 
 impl WorkerHealth {
     pub fn new(assignment: WorkerAssignment) -> Self {
-        let workers = vec![WorkerState::default(); assignment.get_worker_count()];
         Self {
             assignment,
-            workers,
+            workers: Vec::new(),
             min_usable_count: 0,
             max_stalled_ticks: u32::MAX,
             has_timely_worker: false,
@@ -71,11 +72,29 @@ impl WorkerHealth {
         }
     }
 
+    /// Adopts the workers with the ascending `node_indices`.
+    pub(super) fn set_workers(&mut self, node_indices: &[usize], assignment: WorkerAssignment) {
+        let get_state = |&node_index: &usize| match self.find_worker(node_index) {
+            Some(worker_index) => self.workers[worker_index].clone(),
+            None => WorkerState { node_index, ..WorkerState::default() },
+        };
+        (self.workers, self.assignment) = (node_indices.iter().map(get_state).collect(), assignment);
+    }
+
+    /// Returns the position of the worker with `node_index` within the cell.
+    pub(super) fn find_worker(&self, node_index: usize) -> Option<usize> {
+        self.workers.binary_search_by_key(&node_index, |worker| worker.node_index).ok()
+    }
+
+    pub(super) fn get_node_index(&self, worker_index: usize) -> usize {
+        self.workers[worker_index].node_index
+    }
+
     pub fn get_worker_count(&self) -> usize {
         self.workers.len()
     }
 
-    pub fn handle_status(&mut self, worker_index: usize, status: WorkerStatus) {
+    pub(super) fn handle_status(&mut self, worker_index: usize, status: WorkerStatus) {
         let worker = &mut self.workers[worker_index];
         let is_stalled = status.speed == 0;
         worker.stalled_tick_count = is_stalled.then(|| worker.stalled_tick_count.unwrap_or(0));
@@ -130,14 +149,20 @@ impl WorkerHealth {
         self.iter_set_indices().all(|indices| indices.filter(is_answering).count() >= required_count)
     }
 
-    /// Returns the indices within the cell of the workers that are left out for wrong data.
+    /// Returns the node indices of the workers that are left out for wrong data.
     pub fn get_excluded_workers(&self) -> Vec<usize> {
-        (0..self.workers.len()).filter(|&index| self.is_excluded(index)).collect()
+        (0..self.workers.len())
+            .filter(|&index| self.is_excluded(index))
+            .map(|index| self.get_node_index(index))
+            .collect()
     }
 
-    /// Returns the indices within the cell of the workers that are silent, empty, stalled, late or left out.
+    /// Returns the node indices of the workers that are silent, empty, stalled, late or left out.
     pub fn get_unusable_workers(&self) -> Vec<usize> {
-        (0..self.workers.len()).filter(|&index| self.get_usable_status(index).is_none()).collect()
+        (0..self.workers.len())
+            .filter(|&index| self.get_usable_status(index).is_none())
+            .map(|index| self.get_node_index(index))
+            .collect()
     }
 
     /// Returns the status of a worker that is neither silent nor empty, even if it is left out.
@@ -175,7 +200,10 @@ impl WorkerHealth {
 
     pub(super) fn exclude_worker(&mut self, worker_index: usize) {
         if !self.is_excluded(worker_index) {
-            tracing::error!(worker_index, "a worker of this cell returned wrong data and is left out");
+            tracing::error!(
+                worker_index = self.get_node_index(worker_index),
+                "a worker of this cell returned wrong data and is left out"
+            );
         }
         self.workers[worker_index].excluded_until = self.now + EXCLUSION_TIME;
     }

@@ -7,14 +7,16 @@ mod probes;
 
 use blindlist_link::FrameWriter;
 use blindlist_protocol::messages::batch::{AnswerHeader, BatchLayout, KeyHeader, SlotAddress};
+use blindlist_protocol::messages::control::WorkerStatus;
 use blindlist_protocol::messages::push_frame;
-use blindlist_protocol::{ConfigError, OperatorSettings, SecretKey, Trust};
+use blindlist_protocol::{ConfigError, OperatorSettings, SecretKey, Trust, WorkerAssignment};
 use blindlist_runtime::{Random, Time};
 use smallvec::SmallVec;
 
 use self::coded::CodedCell;
 pub(super) use self::health::{Coverage, WorkerHealth};
 use self::pool::Pool;
+use crate::operator_links::BatchLink;
 use crate::resources::{create_batch_layout, create_max_coding};
 
 /// The keys of one slot on their way to the workers.
@@ -59,6 +61,7 @@ enum Dispatcher {
     Pool(Pool),
 }
 
+/// Its methods take a worker's node index. Its parts take a `worker_index`, which is the position within the cell.
 pub(super) struct Workers {
     pub layout: BatchLayout,
     pub health: WorkerHealth,
@@ -84,6 +87,24 @@ impl Workers {
         Ok(Self { layout, health: WorkerHealth::new(assignment), dispatcher })
     }
 
+    /// Adopts the links to the workers, which are not empty. The remaining workers keep their state and their keys.
+    pub fn set_links(&mut self, links: &[BatchLink], assignment: WorkerAssignment) {
+        self.layout = links[0].layout;
+        let node_indices = Vec::from_iter(links.iter().map(BatchLink::get_node_index));
+        if let Dispatcher::Pool(pool) = &mut self.dispatcher {
+            pool.set_workers(&self.health, &node_indices, self.layout.slot_count);
+        }
+        self.health.set_workers(&node_indices, assignment);
+    }
+
+    pub fn handle_status(&mut self, node_index: usize, status: WorkerStatus) {
+        self.health.handle_status(self.get_worker_index(node_index), status);
+    }
+
+    fn get_worker_index(&self, node_index: usize) -> usize {
+        self.health.find_worker(node_index).expect("only the workers of the cell have links")
+    }
+
     /// Returns a copy of `keys`, in the buffer of an earlier slot if one is free.
     pub fn copy_keys(&mut self, keys: &[u8]) -> Vec<u8> {
         let mut buffer = match &mut self.dispatcher {
@@ -106,8 +127,9 @@ impl Workers {
         }
     }
 
-    /// Writes the keys of this tick for the worker `worker_index`.
-    pub fn write_keys(&mut self, now: Time, worker_index: usize, writer: &mut FrameWriter<'_>) {
+    /// Writes the keys of this tick for the worker with `node_index`.
+    pub fn write_keys(&mut self, now: Time, node_index: usize, writer: &mut FrameWriter<'_>) {
+        let worker_index = self.get_worker_index(node_index);
         let push_keys = |header: &KeyHeader, keys: &[u8]| push_frame(writer, KeyHeader::KIND, header, keys);
         match &mut self.dispatcher {
             Dispatcher::Coded(cell) => cell.write_keys(worker_index, push_keys),
@@ -120,10 +142,11 @@ impl Workers {
         &mut self,
         now: Time,
         answers: Option<&mut SlotAnswers>,
-        worker_index: usize,
+        node_index: usize,
         header: &AnswerHeader,
         part: &[u8],
     ) {
+        let worker_index = self.get_worker_index(node_index);
         match (&mut self.dispatcher, answers) {
             (Dispatcher::Coded(cell), Some(answers)) => cell.store_answer(now, answers, worker_index, part),
             (Dispatcher::Coded(_), None) => {}

@@ -9,6 +9,7 @@ use std::time::Duration;
 use blindlist_protocol::messages::batch::{BatchLayout, KeyHeader, SlotAddress};
 use blindlist_protocol::{LinkProfile, OperatorSettings, SecretKey, encode};
 use blindlist_runtime::{Random, Time};
+use twox_hash::XxHash3_64;
 
 use super::probes::Probes;
 use super::{SlotKeys, WorkerHealth};
@@ -38,12 +39,14 @@ pub(super) struct Pool {
     /// Both members of a group have the same key, and so choose the same worker for a slot.
     routing_key: [u8; 32],
     link_slot_count: usize,
-    /// The largest fraction of the keys that one link carries.
-    max_share: f64,
+    /// The slots of one batch while every lease is taken.
+    leased_slot_count: usize,
     reply_timeout: Duration,
     /// A key with at most this time left cannot be repeated in a later tick.
     last_repetition_time: Duration,
     queues: Vec<WorkerQueues>,
+    /// The keys of the workers that a reload has removed since the last tick.
+    orphaned_keys: Vec<RoutedKeys>,
     /// 0 for an unusable worker.
     weights: Vec<f64>,
     pub probes: Probes,
@@ -61,19 +64,34 @@ impl Pool {
         group_index: usize,
         random: Box<dyn Random>,
     ) -> Self {
-        let leased_count = settings.get_leases_per_batch(link_profile) * usize::from(link_profile.slots_per_request);
+        let leased_slot_count =
+            settings.get_leases_per_batch(link_profile) * usize::from(link_profile.slots_per_request);
         Self {
             routing_key: blake3::derive_key("blindlist key routing v1", &encode(&(ticket_key, group_index))),
             link_slot_count: layout.slot_count,
-            max_share: MAX_LINK_UTILIZATION * layout.slot_count as f64 / leased_count as f64,
+            leased_slot_count,
             reply_timeout: settings.reply_timeout(),
             last_repetition_time: settings.batch_interval() * (2 * REPETITION_TICKS + 1) / 2,
-            queues: std::iter::repeat_with(WorkerQueues::default).take(settings.get_worker_count()).collect(),
-            weights: vec![0.0; settings.get_worker_count()],
+            queues: Vec::new(),
+            orphaned_keys: Vec::new(),
+            weights: Vec::new(),
             probes: Probes::new(layout, settings.reply_timeout(), random),
             free_keys: Vec::new(),
             repeated_key_count: 0,
         }
+    }
+
+    /// Changes from the workers of `previous` to those with `node_indices`, whose links carry `link_slot_count` slots.
+    pub fn set_workers(&mut self, previous: &WorkerHealth, node_indices: &[usize], link_slot_count: usize) {
+        let mut previous_queues = std::mem::take(&mut self.queues);
+        for &node_index in node_indices {
+            let kept = previous.find_worker(node_index).map(|index| std::mem::take(&mut previous_queues[index]));
+            self.queues.push(kept.unwrap_or_default());
+        }
+        let orphaned = previous_queues.into_iter().flat_map(|queues| queues.sent.into_iter().chain(queues.unsent));
+        self.orphaned_keys.extend(orphaned);
+        self.probes.cancel_probes();
+        (self.weights, self.link_slot_count) = (vec![0.0; node_indices.len()], link_slot_count);
     }
 
     pub fn dispatch_keys(
@@ -88,6 +106,8 @@ impl Pool {
             self.queues[worker_index].unsent.push_back(RoutedKeys { slot, deadline, is_repeatable: false });
         }
         self.update_weights(health);
+        let orphaned = std::mem::take(&mut self.orphaned_keys);
+        self.repeat_keys(now, health, (None, orphaned.into_iter()), &mut is_awaited);
         for worker_index in 0..self.queues.len() {
             let queues = &mut self.queues[worker_index];
             queues.unsent.retain(|routed| routed.deadline > now);
@@ -96,11 +116,11 @@ impl Pool {
             }
             if self.weights[worker_index] == 0.0 {
                 let WorkerQueues { unsent, sent } = std::mem::take(queues);
-                self.repeat_keys(now, health, (worker_index, sent.into_iter().chain(unsent)), &mut is_awaited);
+                self.repeat_keys(now, health, (Some(worker_index), sent.into_iter().chain(unsent)), &mut is_awaited);
             } else if health.has_missed_tick(worker_index) {
                 let is_urgent = |routed: &mut RoutedKeys| routed.deadline - now <= self.last_repetition_time;
                 let urgent = Vec::from_iter(std::iter::from_fn(|| queues.sent.pop_front_if(is_urgent)));
-                self.repeat_keys(now, health, (worker_index, urgent.into_iter()), &mut is_awaited);
+                self.repeat_keys(now, health, (Some(worker_index), urgent.into_iter()), &mut is_awaited);
             }
         }
         for slot in batch {
@@ -129,27 +149,30 @@ impl Pool {
         for (worker_index, weight) in self.weights.iter_mut().enumerate() {
             *weight = health.get_usable_status(worker_index).map_or(0.0, |status| status.speed.max(1).into());
         }
-        limit_weights(&mut self.weights, self.max_share);
+        let max_share = MAX_LINK_UTILIZATION * self.link_slot_count as f64 / self.leased_slot_count as f64;
+        limit_weights(&mut self.weights, max_share);
     }
 
-    /// Moves the unanswered `keys` of an unusable or silent worker to the front of other queues.
+    /// Moves the unanswered `keys` of an unusable, silent or removed worker to the front of other queues.
     ///
     /// A timeout for each key would repeat many keys without any fault, so only the worker's state triggers this.
     fn repeat_keys(
         &mut self,
         now: Time,
         health: &WorkerHealth,
-        (worker_index, keys): (usize, impl DoubleEndedIterator<Item = RoutedKeys>),
+        (worker_index, keys): (Option<usize>, impl DoubleEndedIterator<Item = RoutedKeys>),
         is_awaited: &mut impl FnMut(&SlotAddress) -> bool,
     ) {
         for mut routed in keys.rev() {
             // A worker that is left out still gets its probes.
-            if routed.slot.header.address.lease_index == SlotAddress::PROBE_LEASE_INDEX {
+            if let Some(worker_index) = worker_index
+                && routed.slot.header.address.lease_index == SlotAddress::PROBE_LEASE_INDEX
+            {
                 self.queues[worker_index].unsent.push_front(routed);
             } else if routed.is_repeatable
                 && routed.deadline > now
                 && is_awaited(&routed.slot.header.address)
-                && let Some(other_index) = self.select_worker(health, &routed.slot.header, Some(worker_index))
+                && let Some(other_index) = self.select_worker(health, &routed.slot.header, worker_index)
             {
                 routed.is_repeatable = false;
                 self.queues[other_index].unsent.push_front(routed);
@@ -159,27 +182,24 @@ impl Pool {
     }
 
     /// Chooses among the holders of the key's version by weighted rendezvous hashing.
+    ///
+    /// A worker's score depends on its node index, so members that differ in one worker agree on the keys of the others.
     fn select_worker(&self, health: &WorkerHealth, header: &KeyHeader, excluded_index: Option<usize>) -> Option<usize> {
         let mut hasher = blake3::Hasher::new_keyed(&self.routing_key);
         hasher.update(&header.address.lease_index.to_bytes()).update(&header.address.slot_index.to_bytes());
-        let mut stream = hasher.finalize_xof();
+        let seed = u64::from_le_bytes(hasher.finalize().as_bytes().as_chunks().0[0]);
         let mut best = None;
-        for (block_index, weights) in self.weights.chunks(16).enumerate() {
-            let mut block = [[0; 4]; 16];
-            stream.fill(block.as_flattened_mut());
-            for (worker_index, (weight, bytes)) in (16 * block_index..).zip(weights.iter().zip(block)) {
-                // The smallest of exponential variables with these rates is each worker's in proportion to its rate.
-                let uniform = (f64::from(u32::from_le_bytes(bytes)) + 0.5) / 2f64.powi(32);
-                let score = -uniform.ln() / weight;
-                let is_holder = || {
-                    health.get_usable_status(worker_index).is_some_and(|status| status.held.contains(&header.version))
-                };
-                if best.is_none_or(|(best_score, _)| score < best_score)
-                    && Some(worker_index) != excluded_index
-                    && is_holder()
-                {
-                    best = Some((score, worker_index));
-                }
+        for (worker_index, weight) in self.weights.iter().enumerate() {
+            // The smallest of exponential variables with these rates is each worker's in proportion to its rate.
+            let bits = XxHash3_64::oneshot_with_seed(seed, &(health.get_node_index(worker_index) as u64).to_le_bytes());
+            let score = -(((bits >> 32) as f64 + 0.5) / 2f64.powi(32)).ln() / weight;
+            let is_holder =
+                || health.get_usable_status(worker_index).is_some_and(|status| status.held.contains(&header.version));
+            if best.is_none_or(|(best_score, _)| score < best_score)
+                && Some(worker_index) != excluded_index
+                && is_holder()
+            {
+                best = Some((score, worker_index));
             }
         }
         best.map(|(_, worker_index)| worker_index)

@@ -72,6 +72,12 @@ impl Probes {
         keys
     }
 
+    /// Forgets the probes and the round in progress, which name workers by their position.
+    pub fn cancel_probes(&mut self) {
+        self.pending.clear();
+        self.remaining_workers.clear();
+    }
+
     pub fn store_answer(&mut self, now: Time, worker_index: usize, header: &AnswerHeader, part: &[u8]) {
         let probes = self.pending.iter_mut().filter(|probe| probe.address == header.address);
         if let Some((_, answers)) =

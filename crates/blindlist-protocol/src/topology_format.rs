@@ -1,0 +1,60 @@
+//! The file format of a [`Topology`]. Format 0, of the releases before 0.3.0, derives all indices from that of the cell.
+
+use std::net::SocketAddr;
+
+use serde::{Deserialize, Serialize};
+
+use crate::error::check_range;
+use crate::{Cell, CellWorker, ConfigError, FrontendAddresses, FrontendGroup, OperatorSettings, STORE_COUNT, Topology};
+
+const FORMAT_VERSION: u8 = 1;
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct StoredTopology {
+    #[serde(default)]
+    format_version: u8,
+    settings: OperatorSettings,
+    stores: [SocketAddr; STORE_COUNT],
+    cells: Vec<StoredCell>,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(untagged, deny_unknown_fields, expecting = "expected a cell with index, workers and groups")]
+enum StoredCell {
+    Format1(Cell),
+    Format0 { index: usize, workers: Vec<SocketAddr>, frontends: Vec<FrontendAddresses> },
+}
+
+impl From<Topology> for StoredTopology {
+    fn from(Topology { settings, stores, cells }: Topology) -> Self {
+        let cells = cells.into_iter().map(StoredCell::Format1).collect();
+        Self { format_version: FORMAT_VERSION, settings, stores, cells }
+    }
+}
+
+impl TryFrom<StoredTopology> for Topology {
+    type Error = ConfigError;
+
+    fn try_from(
+        StoredTopology { format_version, settings, stores, cells }: StoredTopology,
+    ) -> Result<Self, ConfigError> {
+        check_range("format_version", format_version, 0..=FORMAT_VERSION)?;
+        check_range("groups_per_cell", settings.groups_per_cell, 1..=usize::MAX)?;
+        let convert_cell = |cell| match cell {
+            StoredCell::Format1(cell) => cell,
+            StoredCell::Format0 { index, workers, frontends } => Cell {
+                index,
+                workers: (index * workers.len()..)
+                    .zip(workers)
+                    .map(|(index, address)| CellWorker { index, address })
+                    .collect(),
+                groups: (index * settings.groups_per_cell..)
+                    .zip(frontends.chunks((frontends.len() / settings.groups_per_cell).max(1)))
+                    .map(|(index, members)| FrontendGroup { index, members: members.to_vec() })
+                    .collect(),
+            },
+        };
+        Ok(Self { cells: cells.into_iter().map(convert_cell).collect(), settings, stores })
+    }
+}
