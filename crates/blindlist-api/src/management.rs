@@ -82,6 +82,10 @@ pub enum NotReadyCause {
     LinkThreadStalled,
     #[strum(to_string = "has not caught up")]
     CatchingUp,
+    #[strum(to_string = "hears no store")]
+    NoStoreHeard,
+    #[strum(to_string = "a write to data_directory has stalled")]
+    DiskStalled,
     #[strum(to_string = "is not the leading publisher")]
     NotLeader,
     #[strum(to_string = "does not vouch")]

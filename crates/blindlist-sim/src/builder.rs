@@ -2,14 +2,18 @@
 
 use std::cell::RefCell;
 use std::rc::Rc;
+use std::sync::Arc;
 
 use blindlist_protocol::{Deployment, DeploymentSpec, NodeConfig, NodeId, NodeSecret};
 use blindlist_runtime::simulation::{HostId, World};
-use blindlist_runtime::{Node, Now, Random};
+use blindlist_runtime::{Executor, Node, Now, Random};
 use blindlist_scan::{Backend, Scanner};
 use blindlist_server::{Frontend, Publisher, Resources, StartError, Store, Worker, WorkerOptions};
 
 use crate::addresses::get_server_address;
+
+/// The index of a server's disk executor among those of its host.
+pub(crate) const DISK_EXECUTOR_INDEX: usize = 0;
 
 /// Returns the keys and the configuration of `spec`, with one IP address for each server.
 pub fn generate_deployment(spec: &DeploymentSpec, not_after: u64, random: &mut dyn Random) -> Deployment {
@@ -24,6 +28,8 @@ pub struct ServerSetup {
     pub secret: NodeSecret,
     /// The host's disk, executors and random generator.
     pub resources: Resources,
+    /// The host's third executor, which only a worker uses.
+    pub table_executor: Arc<dyn Executor>,
     /// The host's clocks.
     pub now: Now,
 }
@@ -42,6 +48,7 @@ pub fn add_server<N: Node + 'static>(
         let setup = ServerSetup {
             config: deployment.borrow().get_node_config(node),
             secret: deployment.borrow().secrets[&node].clone(),
+            table_executor: context.create_executor(),
             resources: Resources { disk: context.disk, disk_executor, compute_executor, random: context.random },
             now: context.now,
         };
@@ -62,7 +69,11 @@ impl ServerSetup {
 
     /// Starts a worker that scans on the calling thread.
     pub fn start_worker(self) -> Result<Worker, StartError> {
-        let options = WorkerOptions { backend: Backend::detect(), scanner: Scanner::new(1, || ()) };
+        let options = WorkerOptions {
+            backend: Backend::detect(),
+            scanner: Scanner::new(1, || ()),
+            table_executor: self.table_executor,
+        };
         Worker::new(&self.config, self.secret, self.resources, options, self.now)
     }
 

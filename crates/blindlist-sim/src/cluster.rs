@@ -16,6 +16,7 @@ use blindlist_server::{FrontendReport, PublisherStatus, StoreStatus, WorkerRepor
 
 use crate::addresses::{MISBEHAVING_ADDRESS, get_client_address, get_server_address};
 use crate::builder::{add_server, generate_deployment};
+use crate::membership::Membership;
 use crate::observer::CleartextHeader;
 use crate::process::{ClientProcess, Environment, Process};
 use crate::{MisbehavingSessions, Parameters};
@@ -67,6 +68,7 @@ pub struct Cluster {
     pub(crate) sockets: BTreeMap<SocketAddr, (HostId, SocketPurpose)>,
     /// Whether clients can download the static prefilter files.
     pub(crate) serves_filter_files: bool,
+    pub(crate) membership: Membership,
     nodes: Vec<NodeId>,
     /// When each process last started or resumed, if it is running.
     running_since: Vec<Option<Time>>,
@@ -136,6 +138,7 @@ impl Cluster {
             send_log,
             sockets,
             serves_filter_files: true,
+            membership: Membership::default(),
             nodes,
             running_since: vec![None; host_count],
         }
@@ -282,7 +285,10 @@ impl Cluster {
         let state = self.world.get_state(host);
         match state {
             HostState::Running => return,
-            HostState::Down => self.world.start_host(host),
+            HostState::Down => {
+                self.membership.record_load(host, self.world.get_time());
+                self.world.start_host(host);
+            }
             HostState::Paused | HostState::Suspended => self.world.resume_host(host),
         }
         self.running_since[host] = Some(self.get_time());

@@ -13,6 +13,7 @@ mod cluster;
 mod collisions;
 mod faults;
 mod ledger;
+mod membership;
 mod observer;
 mod parameters;
 mod planted;

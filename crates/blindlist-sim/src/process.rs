@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use blindlist_client::{Checker, ClientNode, ClientOptions, DiskFetcher, FilterLoader};
 use blindlist_protocol::messages::client::{Admission, ResponseStatus};
-use blindlist_protocol::{ClientConfig, Deployment, NodeId, Role, Trust};
+use blindlist_protocol::{ClientConfig, ConfigError, Deployment, NodeConfig, NodeId, NodeSecret, Role, Trust};
 use blindlist_runtime::simulation::{HostContext, SimulatedDisk};
 use blindlist_runtime::{ExitReason, InlineExecutor, Node, Now, SeededRandom, SocketIndex, Time, Transmit};
 use blindlist_server::{Frontend, Publisher, StartError, Store, Worker};
@@ -103,6 +103,17 @@ impl Environment {
 }
 
 impl Process {
+    pub fn reload(&mut self, config: &NodeConfig, secret: &NodeSecret, now: Now) -> Result<(), ConfigError> {
+        match self {
+            Self::Publisher(publisher) => publisher.reload(config, secret, now),
+            Self::Store(store) => store.reload(config, secret, now),
+            Self::Worker(worker) => worker.reload(config, secret, now),
+            Self::Frontend(observed) => observed.frontend.reload(config, secret, now),
+            Self::ProxiedFrontend(proxy) => proxy.reload(config, secret, now),
+            Self::FaultyWorker(_) | Self::Client(_) => Ok(()),
+        }
+    }
+
     pub fn as_frontend(&self) -> Option<&Frontend> {
         match self {
             Self::Frontend(observed) => Some(&observed.frontend),

@@ -49,7 +49,11 @@ impl Process {
             Role::Frontend => Self::Frontend(Box::new(Frontend::new(config, secret, resources, now).unwrap())),
             Role::Store => Self::Store(Box::new(Store::new(config, secret, resources, now).unwrap())),
             Role::Worker => {
-                let options = WorkerOptions { backend: Backend::detect(), scanner: Scanner::new(1, || ()) };
+                let options = WorkerOptions {
+                    backend: Backend::detect(),
+                    scanner: Scanner::new(1, || ()),
+                    table_executor: Arc::new(InlineExecutor),
+                };
                 Self::Worker(Box::new(Worker::new(config, secret, resources, options, now).unwrap()))
             }
             Role::Publisher => {

@@ -91,6 +91,14 @@ impl World {
         }));
     }
 
+    /// Makes the executor with this index in the order of creation start no further job, or with `None` ends that.
+    pub fn set_stalled_executor(&mut self, id: HostId, executor_index: Option<usize>) {
+        let host = &mut self.hosts[id];
+        if std::mem::replace(&mut host.stalled_executor, executor_index) != executor_index {
+            host.process.iter().for_each(|process| process.jobs.needs_scheduling.store(true, Relaxed));
+        }
+    }
+
     /// Makes the monotonic clock of host `id` run fast by `drift_ppm` parts per million, or slow if it is negative.
     pub fn set_clock_drift(&mut self, id: HostId, drift_ppm: i32) {
         self.hosts[id].clock.set_drift(self.time, drift_ppm);

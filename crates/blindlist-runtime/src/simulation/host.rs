@@ -128,6 +128,8 @@ pub(super) struct Host {
     pub pending_crash: Option<Crash>,
     pub job_duration: RangeInclusive<Duration>,
     pub job_cost: Option<JobCost>,
+    /// The executor that starts no job.
+    pub stalled_executor: Option<usize>,
     pub node_random: Box<dyn Random>,
     pub job_random: Box<dyn Random>,
     pub fault_random: Box<dyn Random>,

@@ -116,6 +116,7 @@ impl World {
             pending_crash: None,
             job_duration: Duration::from_micros(100)..=Duration::from_millis(5),
             job_cost: None,
+            stalled_executor: None,
             node_random: self.random.fork(),
             job_random: self.random.fork(),
             fault_random: self.random.fork(),
@@ -340,7 +341,7 @@ impl World {
         if process.jobs.needs_scheduling.load(Relaxed) {
             process.jobs.needs_scheduling.store(false, Relaxed);
             for (queue_index, queue) in lock(&process.jobs.queues).iter_mut().enumerate() {
-                if queue.end_time.is_none() && !queue.jobs.is_empty() {
+                if queue.end_time.is_none() && !queue.jobs.is_empty() && host.stalled_executor != Some(queue_index) {
                     let cost = host.job_cost.as_ref().map(|get_cost| get_cost(&*process.node, queue_index));
                     let duration = draw_duration(&mut *host.job_random, &host.job_duration) + cost.unwrap_or_default();
                     // A job keeps its progress through a pause.

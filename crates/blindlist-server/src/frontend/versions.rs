@@ -2,7 +2,8 @@
 //!
 //! A frontend lists a version while two stores vouch for it, counted from its own request. It starts to list it when
 //! every responsive worker that is not empty holds it, or 30 control ticks after `k` workers of every partition, or
-//! half of a pool, do. It stops while fewer hold it and a newer one is listed. A status has the version of the client's
+//! half of a pool, do. A worker whose versions all expire soon does not count, so one current worker keeps a pool
+//! serving. It stops while fewer hold it and a newer one is listed. A status has the version of the client's
 //! last slot and the newest two. Once the newest is a tick old, the successor of the client's version replaces the
 //! second newest, so that a client without static files catches up through its lanes.
 
@@ -169,10 +170,15 @@ impl VersionSet {
         self.fetcher.set_target(self.select_object(now.time));
         self.remove_replaced_versions(now.time);
         let newest_number = self.known.keys().next_back().map(|version| version.number);
+        // Clients need this long to leave a version. The rollout timeout is at most a quarter of the freshness bound.
+        let link_profile = self.trust.link_profile();
+        let follow_end = now.time + link_profile.get_follow_time().min(link_profile.freshness() / 2);
+        let lasting = self.known.values().filter(|version| follow_end < version.get_expiry());
+        let lasting_versions = Vec::from_iter(lasting.map(|version| version.id.get_key()));
         // While the workers can serve nothing, all versions stay listed, so that the clients' prefilters stay valid.
         let mut is_newer_served = false;
         for version in self.known.values_mut().rev() {
-            let coverage = workers.get_coverage(version.id.get_key());
+            let coverage = workers.get_coverage(version.id.get_key(), &lasting_versions);
             version.is_dropped = coverage == Coverage::Insufficient && is_newer_served;
             if coverage != Coverage::Insufficient && version.signed_manifest.is_some() {
                 let waited = now.time - *version.decodable_since.get_or_insert(now.time);

@@ -53,7 +53,6 @@ pub(super) struct Cells {
     /// The tick from which the offsets of `timers` count.
     schedule: Schedule,
     timers: LinkTimers<NodeId>,
-    last_poll_time: Time,
     members: BTreeMap<NodeId, Member>,
     nodes_by_link: BTreeMap<usize, NodeId>,
     /// The oldest valid version that the clients of a responsive frontend use, as of the last tick.
@@ -78,12 +77,11 @@ impl Cells {
             links: PeerLinks::new(config.node.into(), identity, prologue, trust, random, 0, Vec::new()),
             timers: LinkTimers::new(schedule.get_interval()),
             schedule,
-            last_poll_time: now.time,
             members: BTreeMap::new(),
             nodes_by_link: BTreeMap::new(),
             oldest_used_number: None,
         };
-        cells.set_topology(topology);
+        cells.set_topology(topology, now.time);
         Ok(cells)
     }
 
@@ -92,7 +90,7 @@ impl Cells {
     }
 
     /// Adds and removes links to match `topology`. The remaining links keep their sessions.
-    pub fn set_topology(&mut self, topology: &Topology) {
+    pub fn set_topology(&mut self, topology: &Topology, now: Time) {
         let mut addresses: BTreeMap<NodeId, (SocketAddr, (usize, usize))> = BTreeMap::new();
         let get_node = |role, index| NodeId::new(self.operator, role, index);
         for cell in &topology.cells {
@@ -118,7 +116,7 @@ impl Cells {
             let config = PeerConfig { id: node.into(), address, shape, interval: self.schedule.get_interval() };
             let member = self.members.entry(node).or_insert_with(|| {
                 let offset = compute_link_offset(node.index as usize, config.interval);
-                self.timers.add_link(node, self.schedule.get_next_deadline() + offset, self.last_poll_time);
+                self.timers.add_link(node, self.schedule.get_next_deadline() + offset, now);
                 Member {
                     link_index: self.links.add_peer(config),
                     set_id,
@@ -182,7 +180,6 @@ impl Cells {
             let frontends = self.iter_responsive(Role::Frontend, now);
             self.oldest_used_number = frontends.filter_map(|(_, member)| member.oldest_used_number).min();
         }
-        self.last_poll_time = now.time;
         if now.time < self.timers.get_next_deadline() {
             return;
         }

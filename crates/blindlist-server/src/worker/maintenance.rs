@@ -1,6 +1,5 @@
 //! The background work on a worker's tables, one short job at a time: rebasing, saving and periodic verification.
 
-use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -8,8 +7,9 @@ use blindlist_protocol::VersionId;
 use blindlist_runtime::{Executor, Task, Time};
 use blindlist_scan::SliceSpec;
 
+use super::file_writer::{FileContents, FileWriter};
 use super::table::{Table, VersionSlices};
-use super::table_files::{StoredTable, TableFiles};
+use super::table_files::compress_slice;
 use super::table_format::TableError;
 
 /// The workers of a cell spread their rebases over this time.
@@ -33,28 +33,21 @@ pub(super) struct Corruption {
     pub error: TableError,
 }
 
-/// How a job has changed the files.
-enum FileChange {
-    None,
-    /// One slice of a new base was written, and it was not the last.
-    Incomplete,
-    Complete(StoredTable),
-    Failed(io::Error),
-}
+/// A job yields the file to write next, if any.
+type JobTask = Task<Result<Option<FileContents>, Corruption>>;
 
-/// A base that is being written, and its next slice. It is not rebased meanwhile.
+/// A base that is being written, and its next slice. It is not rebased meanwhile, unless the disk stalls.
 struct Save {
     table: Arc<Table>,
     slice_index: usize,
 }
 
 pub(super) struct Maintenance {
-    pub files: TableFiles,
+    pub writer: FileWriter,
     executor: Arc<dyn Executor>,
     /// The fraction of an interval after which this worker takes its turn.
-    position: f64,
-    task: Option<Task<Result<FileChange, Corruption>>>,
-    pub stored: Option<StoredTable>,
+    pub position: f64,
+    task: Option<JobTask>,
     save: Option<Save>,
     /// When to write a new base, if the files are out of date.
     save_time: Option<Time>,
@@ -65,43 +58,34 @@ pub(super) struct Maintenance {
     scrub_time: Time,
     /// Counts the leaves of all slices in turn.
     scrub_cursor: usize,
-    pub disk_error_count: u64,
 }
 
 impl Maintenance {
-    pub fn new(files: TableFiles, executor: Arc<dyn Executor>, position: f64, now: Time) -> Self {
+    pub fn new(writer: FileWriter, executor: Arc<dyn Executor>, position: f64, now: Time) -> Self {
         Self {
-            files,
+            writer,
             executor,
             position,
             task: None,
-            stored: None,
             save: None,
             save_time: None,
             rebase_time: now + REBASE_INTERVAL.mul_f64(position),
             rebase_targets: Vec::new(),
             scrub_time: now,
             scrub_cursor: 0,
-            disk_error_count: 0,
         }
     }
 
-    pub fn report_disk_error(&mut self, operation: &str, error: &io::Error) {
-        tracing::warn!("cannot {operation} the files of the table: {error}");
-        self.disk_error_count += 1;
-    }
-
-    /// Collects the finished job, if any, and returns the corruption that it found.
-    pub fn collect_result(&mut self) -> Option<Corruption> {
-        match Task::take_finished(&mut self.task)? {
+    /// Collects the finished job and write, if any, and returns the corruption that the job found.
+    pub fn collect_result(&mut self, now: Time) -> Option<Corruption> {
+        if self.writer.collect_failure() {
+            self.cancel_save();
+        }
+        let contents = match Task::take_finished(&mut self.task)? {
+            Ok(contents) => contents?,
             Err(corruption) => return Some(corruption),
-            Ok(FileChange::None | FileChange::Incomplete) => {}
-            Ok(FileChange::Complete(stored)) => self.stored = Some(stored),
-            Ok(FileChange::Failed(error)) => {
-                self.cancel_save();
-                self.report_disk_error("write", &error);
-            }
-        }
+        };
+        self.writer.start_write(now, contents);
         None
     }
 
@@ -110,7 +94,9 @@ impl Maintenance {
         if self.task.is_some() {
             return;
         }
-        if self.save.as_ref().is_some_and(|save| !held.iter().any(|version| version.has_table(&save.table))) {
+        let (is_idle, is_stalled) = (self.writer.is_idle(), self.writer.is_stalled(now));
+        let is_held = |save: &Save| held.iter().any(|version| version.has_table(&save.table));
+        if self.save.as_ref().is_some_and(|save| is_stalled || !is_held(save)) {
             self.cancel_save();
         }
         if self.save.is_none() && now >= self.rebase_time {
@@ -119,14 +105,16 @@ impl Maintenance {
             }
             self.rebase_targets = select_rebase_targets(held, newest.map_or(0, |newest| newest.id.number));
         }
-        if let Some(id) = self.rebase_targets.pop() {
+        if let Some(id) = self.rebase_targets.pop_if(|_| is_idle || is_stalled) {
             self.task = held.iter().find(|version| version.id == id).map(|version| self.spawn_rebase(version));
             return;
         }
-        if let Some(newest) = newest.filter(|newest| self.save.is_none() && self.is_save_due(now, &newest.table)) {
+        if let Some(newest) =
+            newest.filter(|newest| is_idle && self.save.is_none() && self.is_save_due(now, &newest.table))
+        {
             (self.save, self.save_time) = (Some(Save { table: Arc::clone(&newest.table), slice_index: 0 }), None);
         }
-        self.task = match self.save.take() {
+        self.task = match self.save.take_if(|_| is_idle) {
             Some(save) => Some(self.spawn_save(save)),
             None => self.spawn_scrub(now, held),
         };
@@ -139,7 +127,7 @@ impl Maintenance {
 
     fn is_save_due(&mut self, now: Time, table: &Table) -> bool {
         let slice_size: usize = table.format.specs.iter().map(SliceSpec::encoded_size).sum();
-        let is_current = self.stored.is_some_and(|stored| {
+        let is_current = self.writer.stored.is_some_and(|stored| {
             stored.version == table.get_base().id
                 && stored.patch_file_count as f64 <= MIN_PATCH_FILE_LIMIT * (1.0 + self.position)
                 && stored.patch_size <= slice_size / PATCH_SIZE_DIVISOR
@@ -148,38 +136,35 @@ impl Maintenance {
             self.save_time = None;
             return false;
         }
-        let is_first_attempt = self.stored.is_none() && self.disk_error_count == 0;
+        let is_first_attempt = self.writer.stored.is_none() && self.writer.error_count == 0;
         is_first_attempt || now >= *self.save_time.get_or_insert(now + SAVE_WINDOW.mul_f64(self.position))
     }
 
-    fn spawn_save(&mut self, Save { table, slice_index }: Save) -> Task<Result<FileChange, Corruption>> {
-        let (files, is_last) = (self.files.clone(), slice_index + 1 == table.format.specs.len());
+    fn spawn_save(&mut self, Save { table, slice_index }: Save) -> JobTask {
+        let is_last = slice_index + 1 == table.format.specs.len();
         self.save = (!is_last).then(|| Save { table: Arc::clone(&table), slice_index: slice_index + 1 });
         Task::spawn(&*self.executor, move || {
             table.verify_coded_slice(slice_index).map_err(|error| Corruption { table: Arc::clone(&table), error })?;
-            Ok(match files.save_slice(&table, slice_index) {
-                Ok(()) if is_last => FileChange::Complete(StoredTable::new(table.get_base().id)),
-                Ok(()) => FileChange::Incomplete,
-                Err(error) => FileChange::Failed(error),
-            })
+            let create_contents =
+                |manifest| FileContents::Slice { manifest, slice_index, part: compress_slice(&table, slice_index) };
+            Ok(table.get_base().manifest.map(create_contents))
         })
     }
 
-    /// The files follow the rebases of their table by one patch file each.
-    fn spawn_rebase(&self, version: &Arc<VersionSlices>) -> Task<Result<FileChange, Corruption>> {
-        let (files, version) = (self.files.clone(), Arc::clone(version));
-        let stored = self.stored.filter(|stored| stored.version == version.table.get_base().id);
+    /// The files follow the rebases of their table by one patch file each. After a stall they need a new base.
+    fn spawn_rebase(&self, version: &Arc<VersionSlices>) -> JobTask {
+        let version = Arc::clone(version);
+        let stored =
+            self.writer.stored.filter(|stored| self.writer.is_idle() && stored.version == version.table.get_base().id);
         Task::spawn(&*self.executor, move || {
             let table = Arc::clone(&version.table);
             let difference = version.rebase_table().map_err(|error| Corruption { table, error })?;
-            let Some((stored, manifest)) = stored.zip(version.table.get_base().manifest) else {
-                return Ok(FileChange::None);
-            };
-            Ok(files.save_patches(stored, &manifest, &difference).map_or_else(FileChange::Failed, FileChange::Complete))
+            let target = stored.zip(version.table.get_base().manifest);
+            Ok(target.map(|(stored, manifest)| FileContents::Patches { stored, manifest, difference }))
         })
     }
 
-    fn spawn_scrub(&mut self, now: Time, held: &[Arc<VersionSlices>]) -> Option<Task<Result<FileChange, Corruption>>> {
+    fn spawn_scrub(&mut self, now: Time, held: &[Arc<VersionSlices>]) -> Option<JobTask> {
         if now < self.scrub_time {
             return None;
         }
@@ -202,7 +187,7 @@ impl Maintenance {
                     .try_for_each(|(index, leaf)| table.verify_leaves(index, leaf..leaf + 1));
                 result.map_err(|error| Corruption { table, error })?;
             }
-            Ok(FileChange::None)
+            Ok(None)
         }))
     }
 }

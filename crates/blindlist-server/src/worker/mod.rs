@@ -3,6 +3,7 @@
 mod assignments;
 mod batch;
 mod evaluator;
+mod file_writer;
 mod held_versions;
 mod load;
 mod maintenance;
@@ -26,12 +27,13 @@ use blindlist_protocol::messages::batch::KeyHeader;
 use blindlist_protocol::messages::control::{ControlShapes, SliceAssignment, WorkerStatus};
 use blindlist_protocol::messages::keys::KeyFragmentHeader;
 use blindlist_protocol::{ConfigError, NodeConfig, NodeSecret, Role, STORE_COUNT};
-use blindlist_runtime::{Node, Now, SocketIndex, Time, Transmit};
+use blindlist_runtime::{Executor, Node, Now, SocketIndex, Time, Transmit};
 use blindlist_scan::{Backend, Scanner};
 use serde::{Deserialize, Serialize};
 
 use self::evaluator::Evaluator;
 pub use self::evaluator::EvaluatorCounters;
+use self::file_writer::FileWriter;
 use self::slices::SliceSet;
 use self::table_files::TableFiles;
 use self::table_format::TableFormats;
@@ -47,6 +49,8 @@ pub struct WorkerOptions {
     pub backend: Backend,
     /// The scan threads.
     pub scanner: Scanner,
+    /// Runs the jobs that patch and verify the table in memory, which must wait for neither the scan nor the disk.
+    pub table_executor: Arc<dyn Executor>,
 }
 
 /// A worker's state for its operator. Real and dummy slots count alike, so nothing here depends on demand.
@@ -62,6 +66,9 @@ pub struct WorkerReport {
     pub lane_backlog_bytes: u64,
     /// Failed reads and writes of the table's files.
     pub disk_error_count: u64,
+    /// Whether a write of those files has stalled. The worker keeps serving and patching.
+    #[serde(default)]
+    pub is_disk_stalled: bool,
     /// How often the table in memory did not match its manifest, so that the worker dropped it and loaded it again.
     pub table_mismatch_count: u64,
     /// The slots per second that the worker estimates it can answer in time. It is inexact far below that load,
@@ -112,10 +119,18 @@ impl Worker {
         let formats = TableFormats::new(options.backend, Arc::clone(&trust), settings, worker_index)?;
         let specs = formats.max_format.specs.clone();
         let files = TableFiles::new(resources.disk, &config.trust, settings, worker_index, formats);
+        let writer = FileWriter::new(files, resources.disk_executor);
         let mut worker = Self {
             keys,
             links: OperatorLinks::new(config, &secret, &trust, control_shape, resources.random, now)?,
-            slices: SliceSet::new(files, resources.disk_executor, &trust, settings, worker_index, now.time),
+            slices: SliceSet::new(
+                writer,
+                Arc::clone(&options.table_executor),
+                &trust,
+                settings,
+                get_turn_position(config)?,
+                now.time,
+            ),
             evaluator: Evaluator::new(link_profile, settings, layout, specs, options, resources.compute_executor)?,
             malformed_frame_count: 0,
         };
@@ -135,6 +150,7 @@ impl Worker {
         let links = list_batch_links(config, self.keys.trust())?;
         self.links.set_batch_links(&links, now);
         self.evaluator.set_links(&links);
+        self.slices.maintenance.position = get_turn_position(config)?;
         Ok(())
     }
 
@@ -150,7 +166,8 @@ impl Worker {
             is_caught_up: self.slices.is_caught_up(now.time),
             responsive_store_count: self.links.count_responsive_stores(now),
             lane_backlog_bytes: self.slices.get_missing_size(),
-            disk_error_count: self.slices.maintenance.disk_error_count,
+            disk_error_count: self.slices.maintenance.writer.error_count,
+            is_disk_stalled: self.slices.maintenance.writer.is_stalled(now.time),
             table_mismatch_count: self.slices.table_mismatch_count,
             speed: self.evaluator.load.get_speed(),
             backlog_ms: self.evaluator.load.estimate_backlog().as_millis() as u32,
@@ -208,6 +225,12 @@ impl Worker {
             });
         }
     }
+}
+
+/// Returns the fraction of an interval after which the worker takes its turn among those of its cell.
+fn get_turn_position(config: &NodeConfig) -> Result<f64, ConfigError> {
+    let (cell, position) = config.get_cell()?;
+    Ok((position + 1) as f64 / cell.workers.len() as f64)
 }
 
 impl Node for Worker {

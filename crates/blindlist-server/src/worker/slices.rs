@@ -12,10 +12,11 @@ use blindlist_runtime::{Executor, Task, Time};
 use blindlist_scan::{Slice, SliceSpec};
 
 use super::assignments::Assignments;
+use super::file_writer::FileWriter;
 use super::held_versions::{HeldVersions, drop_in_job};
 use super::maintenance::{Corruption, Maintenance};
 use super::table::{VersionLabel, VersionSlices};
-use super::table_files::{LoadResult, TableFiles};
+use super::table_files::LoadResult;
 use super::table_format::TableError;
 use crate::SliceObject;
 
@@ -69,23 +70,22 @@ pub(super) struct SliceSet {
 
 impl SliceSet {
     pub fn new(
-        files: TableFiles,
+        writer: FileWriter,
         executor: Arc<dyn Executor>,
         trust: &Trust,
         settings: &OperatorSettings,
-        worker_index: usize,
+        position: f64,
         now: Time,
     ) -> Self {
-        let (source, source_trust) = (files.clone(), trust.clone());
-        let load_task = Task::spawn(&*executor, move || {
+        let source_trust = trust.clone();
+        let load_task = writer.spawn_load(move |source| {
             let owner_error = source.save_owner().err();
             let seed_error = source.import_seed_file(&source_trust).err();
             let LoadResult { table, error } = source.load_table();
             LoadResult { table, error: seed_error.or(error).or(owner_error) }
         });
-        let position = (worker_index + 1) as f64 / settings.get_worker_count() as f64;
         Self {
-            maintenance: Maintenance::new(files, Arc::clone(&executor), position, now),
+            maintenance: Maintenance::new(writer, Arc::clone(&executor), position, now),
             held: HeldVersions::new(Arc::clone(&executor), settings.get_assignment()),
             executor,
             lane_bytes: settings.worker_lane_bytes,
@@ -162,7 +162,7 @@ impl SliceSet {
     /// Collects finished jobs and starts the next download or job. Runs once in every control tick.
     pub fn advance_transfers(&mut self, now: Time) {
         self.assignments.expire_assignments(now, self.timeout);
-        self.collect_results();
+        self.collect_results(now);
         if self.load_task.is_some() {
             return;
         }
@@ -215,7 +215,7 @@ impl SliceSet {
             |&target: &VersionId| self.select_patches(target).is_none() && self.can_download_table(target, assigned);
         let target = missing.into_iter().find(needs_table);
         let is_useful = |partial: &PartialTable, target| {
-            let is_last_slice = partial.slices.len() + 1 == self.maintenance.files.formats.count_slices();
+            let is_last_slice = partial.slices.len() + 1 == self.maintenance.writer.files.formats.count_slices();
             (partial.version == target || self.assignments.has_patches(partial.version, target))
                 && (self.assignments.has_slices(partial.version) || is_last_slice && !is_slice_stalled)
         };
@@ -239,7 +239,7 @@ impl SliceSet {
     }
 
     fn set_target(&mut self, now: Time, is_patch: bool, name: Option<ObjectName>) {
-        let specs = &self.maintenance.files.formats.max_format.specs;
+        let specs = &self.maintenance.writer.files.formats.max_format.specs;
         let max_size = MAX_PATCH_COUNT * specs.iter().map(SliceSpec::max_patch_size).sum::<usize>();
         let transfer = if is_patch { &mut self.patch_transfer } else { &mut self.slice_transfer };
         if transfer.fetcher.get_name() != name {
@@ -263,7 +263,7 @@ impl SliceSet {
                 })
             }),
             ObjectName::Slice { version, index } => {
-                let formats = self.maintenance.files.formats.clone();
+                let formats = self.maintenance.writer.files.formats.clone();
                 Some(Task::spawn(&*self.executor, move || {
                     let result = build_from_object(object, version, |object| {
                         let slice = formats.read_slice(index, &object)?;
@@ -279,10 +279,10 @@ impl SliceSet {
         }
     }
 
-    fn collect_results(&mut self) {
+    fn collect_results(&mut self, now: Time) {
         if let Some(LoadResult { table, error }) = Task::take_finished(&mut self.load_task) {
-            error.inspect(|error| self.maintenance.report_disk_error("read", error));
-            self.maintenance.stored = table.as_ref().map(|&(_, stored)| stored);
+            error.inspect(|error| self.maintenance.writer.report_error("read", error));
+            self.maintenance.writer.stored = table.as_ref().map(|&(_, stored)| stored);
             if let Some((version, _)) = table {
                 // A first version may be from a seed file that is never saved.
                 if version.has_parent() {
@@ -309,18 +309,18 @@ impl SliceSet {
             }
             Some(BuildResult::Corrupt(corruption)) => {
                 self.patch_transfer.fetcher.set_target(None);
-                self.handle_corruption(corruption);
+                self.handle_corruption(now, corruption);
             }
             None => {}
         }
-        if let Some(corruption) = self.maintenance.collect_result() {
-            self.handle_corruption(corruption);
+        if let Some(corruption) = self.maintenance.collect_result(now) {
+            self.handle_corruption(now, corruption);
         }
     }
 
     fn add_slice(&mut self, label: VersionLabel, slice: Slice) {
         self.slice_transfer.fetcher.set_target(None);
-        let formats = &self.maintenance.files.formats;
+        let formats = &self.maintenance.writer.files.formats;
         let partial = self.partial.as_mut().expect("the partial table is not replaced while its slice is built");
         partial.slices.push(slice);
         if let Some(complete) = self.partial.take_if(|partial| partial.slices.len() == formats.count_slices()) {
@@ -332,17 +332,17 @@ impl SliceSet {
         }
     }
 
-    /// Stops serving the table. The files are tried before the stores, unless another table is in memory.
-    fn handle_corruption(&mut self, Corruption { table, error }: Corruption) {
+    /// Stops serving the table. The files are tried before the stores, unless another table is in memory or the
+    /// disk has stalled.
+    fn handle_corruption(&mut self, now: Time, Corruption { table, error }: Corruption) {
         if !self.held.has_table(&table) {
             return drop_in_job(&*self.executor, table);
         }
         tracing::error!("the table in memory is corrupt; its versions are withdrawn until it is loaded again: {error}");
         (self.table_mismatch_count, self.up_to_date_time) = (self.table_mismatch_count + 1, None);
         self.held.drop_table(table);
-        if self.held.as_slice().is_empty() {
-            let files = self.maintenance.files.clone();
-            self.load_task = Some(Task::spawn(&*self.executor, move || files.load_table()));
+        if self.held.as_slice().is_empty() && !self.maintenance.writer.is_stalled(now) {
+            self.load_task = Some(self.maintenance.writer.spawn_load(|files| files.load_table()));
         }
     }
 }

@@ -80,6 +80,11 @@ fn get_patch_name(version: VersionId) -> String {
     format!("{}.patches", get_stem(version))
 }
 
+/// Returns one slice of the base of `table`, as its file holds it.
+pub(super) fn compress_slice(table: &Table, slice_index: usize) -> Vec<u8> {
+    compress_part(|writer| table.read_slice(slice_index).write_encoded(writer))
+}
+
 /// Returns the generation of the table on `disk`, if a file has a manifest that matches the version in its header.
 pub(super) fn read_table_generation(disk: &dyn Disk) -> Option<Digest> {
     let name = disk.list_files().ok()?.into_iter().find(|name| name.ends_with(".slice0"))?;
@@ -127,13 +132,6 @@ impl TableFiles {
             self.save_slice_part(&manifest, slice_index, &part)?;
         }
         self.disk.remove_file(SEED_FILE_NAME)
-    }
-
-    /// Writes one slice of the base of `table`. The file of the last slice replaces all files of other versions.
-    pub fn save_slice(&self, table: &Table, slice_index: usize) -> io::Result<()> {
-        let manifest = table.get_base().manifest.ok_or(io::Error::other("the base version has no manifest"))?;
-        let part = compress_part(|writer| table.read_slice(slice_index).write_encoded(writer));
-        self.save_slice_part(&manifest, slice_index, &part)
     }
 
     /// Writes the `difference` from the stored version to the version of `manifest`.
@@ -203,7 +201,8 @@ impl TableFiles {
         names.contains(FORMAT_1_NAME).then(|| self.read_file(FORMAT_1_NAME, FORMAT_1_MAGIC, load_format_1)).transpose()
     }
 
-    fn save_slice_part(&self, manifest: &Manifest, slice_index: usize, part: &[u8]) -> io::Result<()> {
+    /// Writes one compressed slice of a base. The file of the last slice replaces all files of other versions.
+    pub fn save_slice_part(&self, manifest: &Manifest, slice_index: usize, part: &[u8]) -> io::Result<()> {
         let version = manifest.compute_id();
         let stem = get_stem(version);
         let is_new_base = |name: &str| name.strip_prefix(&stem).is_some_and(|kind| kind.starts_with(".slice"));

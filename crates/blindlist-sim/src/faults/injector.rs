@@ -12,12 +12,15 @@ use super::flood::Flood;
 use super::{DiskFault, Fault, HostFault};
 use crate::Cluster;
 use crate::addresses::get_client_address;
+use crate::builder::DISK_EXECUTOR_INDEX;
 use crate::checkers::list_durable_copies;
 use crate::parameters::choose;
 
 /// How long after its exit a process is started again.
 const RESTART_DELAY: Duration = Duration::from_secs(1);
 const IMAGE_INTERVAL: Duration = Duration::from_secs(4);
+/// The mean number of steps between the reloads of two nodes.
+const STEPS_PER_RELOAD: u64 = 8;
 const MIN_JOB_DURATION: Duration = Duration::from_micros(100);
 const NORMAL_JOB_DURATION: Duration = Duration::from_millis(20);
 
@@ -201,6 +204,10 @@ impl Injector {
         }
         // Afterwards, so that no copy overtakes its original, which would be an attack on the path and not a flood.
         self.flood.record_datagrams(cluster, &mut *self.random);
+        let outdated_hosts = cluster.list_outdated_hosts();
+        if !outdated_hosts.is_empty() && self.random.next_below(STEPS_PER_RELOAD) == 0 {
+            cluster.reload_topology(choose(&mut *self.random, &outdated_hosts));
+        }
         cluster.list_hosts().into_iter().for_each(|host| self.supervise_host(cluster, host));
     }
 
@@ -264,6 +271,8 @@ impl Injector {
         }
         cluster.environment.interception.borrow_mut().attacks = attacks;
         cluster.environment.faulty_workers.borrow_mut().clear();
+        let is_removed = |&host: &HostId| self.iter_host_faults(host).any(|fault| fault == HostFault::RemovedFromPool);
+        cluster.set_removed_workers(hosts.iter().copied().filter(is_removed).collect());
         for &host in &hosts {
             let (mut job_duration, mut clock_offset) = (NORMAL_JOB_DURATION, 0);
             for fault in self.iter_host_faults(host) {
@@ -279,6 +288,8 @@ impl Injector {
                     _ => {}
                 }
             }
+            let is_stalled = self.iter_host_faults(host).any(|fault| fault == HostFault::StalledDisk);
+            cluster.world.set_stalled_executor(host, is_stalled.then_some(DISK_EXECUTOR_INDEX));
             cluster.world.set_job_duration(host, MIN_JOB_DURATION..=job_duration);
             cluster.world.set_wall_clock_offset(host, self.calendar_offset_seconds + clock_offset);
             self.supervise_host(cluster, host);
@@ -298,7 +309,9 @@ impl Injector {
             self.restart_times.remove(&host);
             return;
         }
-        let is_held_down = has_fault(|fault| matches!(fault, HostFault::Crash(..) | HostFault::CrashInJob(..)));
+        let is_held_down = has_fault(|fault| {
+            matches!(fault, HostFault::Crash(..) | HostFault::CrashInJob(..) | HostFault::RemovedFromPool)
+        });
         let is_standby = host != self.primary_publisher
             && cluster.get_node_id(host).is_some_and(|node| node.role == Role::Publisher);
         let now = cluster.get_time();

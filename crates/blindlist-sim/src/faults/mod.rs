@@ -48,6 +48,10 @@ pub enum HostFault {
     Isolate,
     /// Writes fail after this many more bytes.
     FullDisk(usize),
+    /// No disk job of a server ends.
+    StalledDisk,
+    /// A pool's worker is taken out of the topology. Its operator's nodes reload one by one, now and when it returns.
+    RemovedFromPool,
     /// One file is damaged under the running process.
     CorruptFile,
     /// Each job takes up to this long.

@@ -79,14 +79,8 @@ impl Simulation {
         {
             let mut config = deployment.get_node_config(node);
             config.key_statements = Vec::from_iter(deployment.key_statements.get(&statement_party).cloned());
-            let result = self.cluster.world.with_node(host, |process, now| match process {
-                Process::Publisher(publisher) => publisher.reload(&config, secret, now),
-                Process::Store(store) => store.reload(&config, secret, now),
-                Process::Worker(worker) => worker.reload(&config, secret, now),
-                Process::Frontend(observed) => observed.frontend.reload(&config, secret, now),
-                Process::ProxiedFrontend(proxy) => proxy.reload(&config, secret, now),
-                Process::FaultyWorker(_) | Process::Client(_) => Ok(()),
-            });
+            let result =
+                self.cluster.world.with_node(host, |process: &mut Process, now| process.reload(&config, secret, now));
             result.transpose().unwrap_or_else(|error| panic!("cannot reload {node}: {error}"));
         }
     }

@@ -1,6 +1,7 @@
 //! The roles of an operator.
 
 use std::num::NonZeroUsize;
+use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use blindlist_api::management::{Health, NotReadyCause};
@@ -9,7 +10,8 @@ use blindlist_deploy::reports::RoleReport;
 use blindlist_protocol::messages::client::ClientLayout;
 use blindlist_protocol::{NodeConfig, NodeSecret, Role};
 use blindlist_runtime::{
-    Now, StreamLimits, StreamNode, count_cpus, lower_thread_priority, pin_thread_to_next_cpu, read_clock,
+    Now, Priority, StreamLimits, StreamNode, ThreadExecutor, count_cpus, lower_thread_priority, pin_thread_to_next_cpu,
+    read_clock,
 };
 use blindlist_scan::Scanner;
 use blindlist_server::{Frontend, FrontendReport, KeyStatus, Store, StoreStatus, Worker, WorkerOptions, WorkerReport};
@@ -48,7 +50,8 @@ pub fn run_worker(arguments: WorkerArguments) -> Result<()> {
     };
     let on_thread_start =
         if is_pool && thread_count == count_cpus() { start_pinned_thread } else { lower_thread_priority };
-    let options = WorkerOptions { backend, scanner: Scanner::new(thread_count, on_thread_start) };
+    let table_executor = Arc::new(ThreadExecutor::new("table", Priority::Background));
+    let options = WorkerOptions { backend, scanner: Scanner::new(thread_count, on_thread_start), table_executor };
     let worker = Worker::new(&process.loaded.config, process.loaded.secret.clone(), resources, options, read_clock())?;
     let config = &process.loaded.config;
     let (generation, settings) =
@@ -67,7 +70,12 @@ impl ManagedNode for Worker {
 
     fn get_health(status: &WorkerReport) -> Health {
         let version = status.held_versions.iter().copied().max();
-        check_requirements(version, &[(status.is_caught_up, NotReadyCause::CatchingUp)])
+        let requirements = [
+            (status.responsive_store_count > 0, NotReadyCause::NoStoreHeard),
+            (status.is_caught_up, NotReadyCause::CatchingUp),
+            (!status.is_disk_stalled, NotReadyCause::DiskStalled),
+        ];
+        check_requirements(version, &requirements)
     }
 
     fn get_key_status(&self) -> KeyStatus {

@@ -40,7 +40,7 @@ pub(in crate::frontend) enum Coverage {
     WithoutSpare,
     /// Every set can serve it, also if one holder is slow.
     Decodable,
-    /// Every responsive worker holds it, other than those that are still empty.
+    /// Every responsive worker holds it, other than those that are still empty or get no updates.
     Complete,
 }
 
@@ -117,10 +117,13 @@ impl WorkerHealth {
         self.min_usable_count = self.iter_sets().map(Iterator::count).min().unwrap_or(0);
     }
 
-    pub fn get_coverage(&self, version: VersionKey) -> Coverage {
+    /// A worker that holds neither `version` nor one of `lasting_versions` gets no updates, so nothing waits for it.
+    pub fn get_coverage(&self, version: VersionKey, lasting_versions: &[VersionKey]) -> Coverage {
+        let is_updated = |status: &&WorkerStatus| status.held.iter().any(|held| lasting_versions.contains(held));
         let mut coverage = Coverage::Complete;
         for set in self.iter_sets() {
-            let usable_count = set.clone().count();
+            let usable_count =
+                set.clone().filter(|status| status.held.contains(&version) || is_updated(status)).count();
             let holder_count = set.filter(|status| status.held.contains(&version)).count();
             if !self.assignment.can_serve_version(holder_count, usable_count) {
                 return Coverage::Insufficient;

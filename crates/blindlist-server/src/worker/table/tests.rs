@@ -10,8 +10,9 @@ use blindlist_scan::{encode_slice, encode_slice_patch};
 use blindlist_table::{Change, NodeDiff, ROW_SIZE, Record, RowDiff, TableDiff, ThreatType};
 
 use super::*;
+use crate::worker::file_writer::FileWriter;
 use crate::worker::slices::SliceSet;
-use crate::worker::table_files::{StoredTable, TableFiles};
+use crate::worker::table_files::{StoredTable, TableFiles, compress_slice};
 use crate::worker::table_format::TableFormats;
 use blindlist_scan::{Backend, SliceSpec};
 
@@ -91,8 +92,12 @@ impl Fixture {
         parent.derive_version(SliceObject::decode(&SliceObject::encode_uncompressed(&self.manifest, patches)).unwrap())
     }
 
+    fn save_slice(&self, table: &Table, index: usize) -> std::io::Result<()> {
+        self.files.save_slice_part(&table.get_base().manifest.unwrap(), index, &compress_slice(table, index))
+    }
+
     fn save_table(&self, table: &Table) {
-        (0..table.slices.len()).for_each(|index| self.files.save_slice(table, index).unwrap());
+        (0..table.slices.len()).for_each(|index| self.save_slice(table, index).unwrap());
     }
 
     /// Publishes a version, rebases the table of `parent` to it and saves its patches.
@@ -230,7 +235,8 @@ fn check_withdrawal_and_reload(fixture: Fixture, create_fault: fn(u32) -> TableD
     fixture.save_table(&fixture.create_table().table);
     let (trust, id) = (Trust::new(&fixture.deployment.trust).unwrap(), fixture.manifest.compute_id());
     let (settings, mut now) = (&fixture.deployment.topologies[0].settings, Time::default());
-    let mut slices = SliceSet::new(fixture.files.clone(), Arc::new(InlineExecutor), &trust, settings, 0, now);
+    let writer = FileWriter::new(fixture.files.clone(), Arc::new(InlineExecutor));
+    let mut slices = SliceSet::new(writer, Arc::new(InlineExecutor), &trust, settings, 0.5, now);
     let mut run_tick = |slices: &mut SliceSet| {
         now += Duration::from_millis(100);
         slices.handle_assignment(now, 0, SliceAssignment { live: vec![id], ..SliceAssignment::default() });
@@ -274,7 +280,7 @@ fn power_loss_at_any_point_of_a_save_leaves_a_complete_table() {
     for operation_count in 0.. {
         fixture.disk.restore_image(&image);
         fixture.disk.fail_after(Some(operation_count));
-        let is_saved = (0..4).all(|index| fixture.files.save_slice(&second.table, index).is_ok());
+        let is_saved = (0..4).all(|index| fixture.save_slice(&second.table, index).is_ok());
         fixture.disk.fail_after(None);
         fixture.disk.lose_power(&mut fixture.random);
         fixture.assert_files_hold_list();

@@ -78,7 +78,7 @@ impl TrafficChecker {
             }
             // `check_step` reads these at the production frontend, which in an intercepted run is behind its proxy.
             Some((_, SocketPurpose::Public)) => Ok(()),
-            Some(_) => self.servers.check_send(send, tick),
+            Some(_) => self.servers.check_send(cluster, send, tick),
         };
         result.map_err(|error| format!("{} to {}: {error}", cluster.get_name(send.host), send.destination))
     }

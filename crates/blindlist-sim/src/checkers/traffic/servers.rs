@@ -15,6 +15,7 @@ use crate::cluster::SendRecord;
 
 struct ServerLink {
     sender: HostId,
+    receiver: HostId,
     roles: (Role, Role),
     interval: Duration,
     previous: Option<Tick>,
@@ -22,8 +23,8 @@ struct ServerLink {
 
 pub(super) struct ServerChecker {
     links: BTreeMap<(SocketAddr, SocketAddr), ServerLink>,
-    /// The first shape seen between each pair of roles.
-    shapes: BTreeMap<(Role, Role), Shape>,
+    /// The first shape seen between each pair of roles, by the number of workers that the sender's topology lacks.
+    shapes: BTreeMap<((Role, Role), usize), Shape>,
     /// When each worker and frontend of a pool last sent on a link to the other role.
     paced_send_times: BTreeMap<HostId, Time>,
     is_pool: bool,
@@ -60,7 +61,13 @@ impl ServerChecker {
                 let nodes =
                     [sender, receiver].map(|host| cluster.get_node_id(host).expect("servers own these sockets"));
                 if let Some(interval) = find_link_interval(cluster, nodes, purpose).filter(|_| sender != receiver) {
-                    let link = ServerLink { sender, roles: (nodes[0].role, nodes[1].role), interval, previous: None };
+                    let link = ServerLink {
+                        sender,
+                        receiver,
+                        roles: (nodes[0].role, nodes[1].role),
+                        interval,
+                        previous: None,
+                    };
                     links.insert((source, destination), link);
                 }
             }
@@ -75,9 +82,14 @@ impl ServerChecker {
         }
     }
 
-    pub fn check_send(&mut self, send: &SendRecord, tick: Tick) -> Result<(), String> {
-        let link = self.links.get_mut(&(send.source, send.destination)).ok_or("the topology has no such link")?;
-        check_shape(send.shape, *self.shapes.entry(link.roles).or_insert(send.shape))?;
+    pub fn check_send(&mut self, cluster: &Cluster, send: &SendRecord, tick: Tick) -> Result<(), String> {
+        let link = self.links.get_mut(&(send.source, send.destination));
+        let link = link.filter(|link| cluster.membership.get_link_start(link.sender, link.receiver).is_some());
+        let link = link.ok_or("the topology has no such link")?;
+        let shape_key = (link.roles, cluster.count_lacked_workers(link.sender));
+        check_shape(send.shape, *self.shapes.entry(shape_key).or_insert(send.shape))?;
+        link.previous
+            .take_if(|previous| Some(previous.time) < cluster.membership.get_link_start(link.sender, link.receiver));
         let is_paced = self.is_pool && link.roles.0 != Role::Store && link.roles.1 != Role::Store;
         if is_paced
             && self.paced_send_times.insert(link.sender, tick.time) == Some(tick.time)
@@ -97,7 +109,12 @@ impl ServerChecker {
     }
 
     pub fn check_silence(&self, cluster: &Cluster) -> Result<(), String> {
-        match self.links.iter().find(|(_, link)| is_overdue(cluster, link.sender, link.previous, link.interval)) {
+        let is_silent = |link: &ServerLink| {
+            let start_time = cluster.membership.get_link_start(link.sender, link.receiver);
+            start_time.is_some_and(|time| cluster.get_time() - time > 2 * link.interval || time == Time(0))
+                && is_overdue(cluster, link.sender, link.previous, link.interval)
+        };
+        match self.links.iter().find(|(_, link)| is_silent(link)) {
             Some(((_, destination), link)) => {
                 Err(format!("{} is running and silent towards {destination}", cluster.get_name(link.sender)))
             }

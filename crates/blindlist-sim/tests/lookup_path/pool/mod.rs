@@ -2,6 +2,7 @@
 
 mod faults;
 mod load;
+mod membership;
 
 use std::time::Duration;
 
