@@ -40,8 +40,8 @@ pub const MAX_URL_BYTES: usize = 2 * 1024 * 1024;
 /// 5 hosts times 6 paths.
 pub const MAX_EXPRESSION_COUNT: usize = MAX_SUFFIX_LABEL_COUNT * (MAX_DIRECTORY_DEPTH + 3);
 
-/// Maximum number of further expressions if decoding restructures the path: 5 hosts times 4 paths of 2 other readings.
-pub const MAX_EXTRA_EXPRESSION_COUNT: usize = MAX_SUFFIX_LABEL_COUNT * 2 * (MAX_DIRECTORY_DEPTH + 1);
+/// Maximum number of further expressions if decoding restructures the path: 5 hosts times 9 paths of 2 other readings.
+pub const MAX_EXTRA_EXPRESSION_COUNT: usize = MAX_SUFFIX_LABEL_COUNT * (2 * (MAX_DIRECTORY_DEPTH + 1) + 1);
 
 /// Maximum number of further expressions of a directory with a fragment: 5 hosts times 6 prefixes of the fragment.
 pub const MAX_FRAGMENT_EXPRESSION_COUNT: usize = MAX_SUFFIX_LABEL_COUNT * (fragment::MAX_SEGMENT_DEPTH + 2);

@@ -11,7 +11,7 @@ pub(crate) struct PathLayout {
     /// The offset in the output at which the path ends.
     pub path_end: usize,
     /// The canonical forms of the requested path and of its directories, if decoding changed its structure, and the same
-    /// for the path that a server reaches through dot segments after an encoded `?`.
+    /// for the path that a server reaches through dot segments after an encoded `?`, also with the query.
     ///
     /// The browser requests `/kit/%252e%252e/x` from the directory `/kit/`, but the canonical form is `/x`.
     pub requested_paths: Vec<String>,
@@ -25,6 +25,7 @@ pub(crate) fn append_path_and_query(output: &mut String, input: &[u8]) -> PathLa
     let (path, query) = split_before(input, |byte| byte == b'?');
     let requested_path = resolve_dot_segments(path);
     let DecodedPath { path_end, is_restructured } = append_decoded_path(output, &requested_path);
+    let query_start = output.len();
     percent::append_encoded(output, &percent::decode_repeatedly(query));
     let mut requested_paths = Vec::new();
     if is_restructured {
@@ -33,6 +34,7 @@ pub(crate) fn append_path_and_query(output: &mut String, input: &[u8]) -> PathLa
         let server_path = resolve_dot_segments(&decoded);
         if decoded.contains(&b'?') && server_path != *decoded {
             requested_paths.extend(canonicalize_prefixes(&server_path));
+            requested_paths.extend(requested_paths.last().map(|path| [path, &output[query_start..]].concat()));
         }
     }
     let requested_directory = is_restructured.then(|| find_unchanged_directory(&requested_path));

@@ -125,7 +125,7 @@ fn requested_path_adds_expressions_if_decoding_restructures_it() {
         ["a.test/a?b/c?d", "a.test/a?b/c", "a.test/a?b/", "a.test/a", "a.test/"]
     );
     let url = parse_url("a.b.c.d.e.f.test/1/2/3/..%2F..%2F..%2F4/5/6/7%3F?q");
-    assert_eq!(url.get_expressions().len(), MAX_EXPRESSION_COUNT + MAX_EXTRA_EXPRESSION_COUNT / 2);
+    assert_eq!(url.get_expressions().len(), MAX_EXPRESSION_COUNT + 5 * 4);
     let url =
         CanonicalUrl::parse(b"a.b.c.d.e.f/1/2/3/..%2F..%2F..%2F4/5/6/x%3F/..%2F..%2F..%2F..%2F7/8/9/y?q").unwrap();
     assert_eq!(url.get_expressions().len(), MAX_EXPRESSION_COUNT + MAX_EXTRA_EXPRESSION_COUNT);

@@ -71,6 +71,8 @@ fn entry_lists_a_path_that_enters_it_after_an_encoded_question_mark() {
         ("/x%3F/..%2Fkit/", "v.example/kit/", true),
         ("/x%3F/..%2Fkit/a/login", "v.example/kit/a/", true),
         ("/x%3F/%252e%252e/kit/login", "v.example/kit/login", true),
+        ("/x%3F/..%2Fpage?id=7", "v.example/page?id=7", true),
+        ("/x%3F/..%2Fpage?id=8", "v.example/page?id=7", false),
         ("/x%3F/kit/", "v.example/kit/", false),
         ("/x?/..%2Fkit/", "v.example/kit/", false),
     ] {
