@@ -17,8 +17,14 @@ Bugs 2300 and 2301 were the last of 50: one missed a stolen key, and the other r
 
 The statement's serial is still derived: it adds all minimums, which never fall. Their sum is limited to 40,000, so that it keeps 16 bits and no link changes its size.
 
-If both the site and the root key's directory come from backups, and the only lost change is a revocation of the same node, the new revocation equals the old one and no host can tell.
-The manual says to copy a host's statement first.
+If both the site and the root key's directory come from backups, and the only lost change is a revocation of the same node, the new revocation equalled the old one, revoked nothing, and no host could tell.
+Each command that raises a minimum now also revokes a random key. The restored statement lacks the earlier one, so the existing check of a push refuses it and names the remedy.
+
+| Option | Verdict |
+|---|---|
+| Require `--saved-version`, whose serial then conflicts | It misses a lost change that named none, such as two rotations of the publisher's key. |
+| An unsigned list of change IDs beside the statement | No size limit, but a host that has the statement only from its peers lacks the list. |
+| A random key ID | Chosen: no new format or check. It takes 8 bytes for each command until the root is retired, as each key did in 0.2.0. |
 
 ## Forged history (bug 411)
 
@@ -28,9 +34,11 @@ A signature of a revoked key proves nothing, but a parent link does. So a replic
 - **Accepting every number up to the named one** needs no search. It lets the thief forge exactly the earlier versions, and was not built.
 - **Wrong guess:** at first a certificate was forgeable only if the publisher's key was revoked too, as before. The test with lost disks still failed. Stores with empty disks have only their own
   party's statement, and a starting publisher withholds its own until it leads. So a statement that names a version now suffices by itself.
-- **Ignoring the publisher's key always** would make an operator that replaces all three machines name a version before it can refill. Without a named version the earlier condition therefore stays.
+- **The publisher's key now takes no part.** At first it did if no version was named, so that an operator that replaces all three machines at once need not name one. That left the default unsafe.
+  Such an operator now names a version before it can refill, as its stores' logs say. Refusing `init revoke` without `--saved-version` was the alternative. It would make an emergency revocation depend on a running host, and
+  would not protect the statements of earlier releases. The test is `revoked_keys_forge_no_version_after_a_revocation_that_names_none`.
 
-**Limits.** A revocation without `--saved-version` protects an operator with lost disks only if its site has the publisher's statement. A store with a valid key can still lie to its
+**Limits.** A store with a valid key can still lie to its
 own operator's other stores about what it has reached; the other operator then does not follow, so clients refuse.
 
 ## Tests that changed
@@ -52,4 +60,5 @@ The scenarios below each needed a second generation. The replacements are in `op
 | Expected statement serials in `operations/keys.rs` and two scenarios | A node adds 2, and a named version 1 | |
 | The two tests `known_issue_411_*` | Fixed. The first asked a function of one certificate for a verdict that needs the chain | `certificate_of_revoked_keys_is_forgeable_unless_...`, `revoked_keys_forge_no_version_after_their_operator_has_lost_its_disks`, `..._below_the_named_one` |
 | `versions_from_before_the_revocation_of_all_their_keys_reach_old_and_empty_disks` | Its revocations name the newest version now, and it also runs with 70 versions | Two further tests cover a missing and an outdated name |
+| The serials again, and B's verdict in `certificate_of_revoked_keys_is_forgeable_unless_...` | The random key adds 1. A certificate is forgeable without a named version too. | `host_refuses_a_revocation_from_backups_that_reaches_only_the_present_minimum` is new |
 | The simulator's revocations | They raise a minimum instead of naming a key | The test of the largest statement still names keys |

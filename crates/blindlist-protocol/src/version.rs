@@ -116,15 +116,12 @@ impl CertifiedManifest {
     pub const MAX_SIZE: usize = 2304;
 
     /// Returns whether revoked keys could have forged this certificate without `operator`: the keys of its receipts are
-    /// revoked, and its statement names another version, or names none while the publisher's key is revoked too.
+    /// revoked, and its statement does not name this version.
     ///
-    /// A store that has lost its disk may lack the publisher's statement, so a named version does not depend on that.
+    /// A store that has lost its disk may lack the publisher's statement, so the result does not depend on that.
     pub fn is_forgeable_without(&self, operator: Operator, trust: &Trust) -> bool {
         self.certificate[operator.index()].iter().all(|receipt| trust.is_revoked(receipt.delegation()))
-            && match trust.get_named_version(operator.into()) {
-                Some(named) => named != self.manifest.get_unverified().compute_id(),
-                None => trust.is_revoked(self.manifest.delegation()),
-            }
+            && trust.get_named_version(operator.into()) != Some(self.manifest.get_unverified().compute_id())
     }
 
     /// Checks the manifest and all receipts, with delegations that are valid at `unix_seconds`.

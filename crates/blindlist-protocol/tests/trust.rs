@@ -227,7 +227,7 @@ fn certificate_of_revoked_keys_is_forgeable_unless_the_operator_names_its_versio
     let [named, forged] = [6, 7].map(|number| certify_manifest(&deployment, create_manifest(&trust, number)));
     let list_verdicts =
         |certified: &CertifiedManifest| Operator::BOTH.map(|operator| certified.is_forgeable_without(operator, &trust));
-    for (party, expected) in [(Party::A, [true, false]), (Party::B, [true, false]), (Party::Publisher, [true, true])] {
+    for (party, expected) in [(Party::A, [true, false]), (Party::B, [true, true]), (Party::Publisher, [true, true])] {
         let mut statement = KeyStatement::new(party, *deployment.trust.roots.get_key(party));
         deployment.secrets.keys().filter(|node| node.party == party).for_each(|&node| statement.revoke_node(node));
         if party != Party::B {

@@ -124,7 +124,8 @@ impl Site {
         match stored.chain([&self.read_key_statement(received.party)?]).find(|present| !received.extends(present)) {
             Some(present) => Err(ApiError::InvalidRequest(format!(
                 "the pushed key statement lacks changes of the host's, which has serial {}; run `init sign`, which \
-                 adds those that the root key has signed; see \"Restore a site\" in docs/keys.md",
+                 adds those that the root key has signed; if that is from a backup too, copy the host's statement \
+                 into the site and repeat each revocation; see \"Restore a site\" in docs/keys.md",
                 present.get_serial()
             ))),
             None => Ok(()),

@@ -7,7 +7,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
 
 use blindlist_api::ApiError;
-use blindlist_protocol::{Delegation, KeyId, KeyStatement, Party, SecretKey, Signed, get_key_id};
+use blindlist_protocol::{Delegation, KeyId, KeyStatement, MinKeySerial, Party, SecretKey, Signed, get_key_id};
+use blindlist_runtime::OsRandom;
 use serde::{Deserialize, Serialize};
 
 use super::{RootKey, Site, SitePlan, get_site_name};
@@ -32,6 +33,8 @@ pub(super) struct SignerState<'a> {
     site: &'a Site,
     path: PathBuf,
     file: StateFile,
+    /// Those of `statement` before this command.
+    initial_serials: Vec<MinKeySerial>,
     pub statement: KeyStatement,
 }
 
@@ -59,7 +62,7 @@ impl<'a> SignerState<'a> {
             let message = format!("the root key is {actual}; expected {expected}, the root of party {party}");
             return Err(ApiError::InvalidRequest(message));
         }
-        Ok(Self { site, path, file, statement })
+        Ok(Self { site, path, file, initial_serials: statement.min_key_serials.clone(), statement })
     }
 
     /// Records and returns a directory serial above `site_serial` and every recorded one of the site of `plan`.
@@ -82,6 +85,11 @@ impl<'a> SignerState<'a> {
     /// Signs the statement with `root`, unless it is empty, and writes the file and then the site's statement.
     pub fn save_files(mut self, root: &SecretKey) -> Result<(), ApiError> {
         let KeyStatement { party, first_root, .. } = self.statement;
+        if self.statement.min_key_serials != self.initial_serials {
+            // A site and a root key from backups would raise a minimum to the same value again, which revokes nothing.
+            // Their statement lacks this random key, so the hosts refuse it.
+            self.statement.revoke_key(&SecretKey::generate(&mut OsRandom).derive_verifying_key());
+        }
         self.file.format_version = FORMAT_VERSION;
         self.file.revoked_keys.extend(self.statement.iter_revoked());
         if self.statement != KeyStatement::new(party, first_root) {

@@ -26,7 +26,7 @@ fn get_version_id(cluster: &Cluster, number: u64) -> Option<VersionId> {
 
 /// Operator B presents a version 2 that the revoked keys of the publisher and of operator A have signed elsewhere.
 /// The genuine history ends at `saved_number`.
-fn present_forged_version(saved_number: u64, has_lost_disks: bool, expected: &[u64]) {
+fn present_forged_version(saved_number: u64, has_lost_disks: bool, is_named: bool, expected: &[u64]) {
     let [mut cluster, mut forger] = [(); 2].map(|()| Cluster::start(&create_spec(), 1));
     // B's disks will hold other versions with the numbers of the genuine ones.
     cluster.allows_repeated_numbers = saved_number > 1;
@@ -35,7 +35,7 @@ fn present_forged_version(saved_number: u64, has_lost_disks: bool, expected: &[u
     forger.wait_for_stores(&B, saved_number + 1);
     cluster.publish_versions(saved_number - 1);
     cluster.wait_for_stores(&STORES, saved_number);
-    let saved_version = get_version_id(&cluster, saved_number);
+    let saved_version = get_version_id(&cluster, saved_number).filter(|_| is_named);
     [Party::A, Party::Publisher].into_iter().for_each(|party| replace_keys(&cluster, party, saved_version));
     cluster.crash_hosts(&B);
     cluster.reload_nodes();
@@ -54,17 +54,23 @@ fn present_forged_version(saved_number: u64, has_lost_disks: bool, expected: &[u
 
 #[test]
 fn revoked_keys_forge_no_version_while_the_stores_of_their_operator_run() {
-    present_forged_version(1, false, &[1]);
+    present_forged_version(1, false, true, &[1]);
 }
 
 #[test]
 fn revoked_keys_forge_no_version_after_their_operator_has_lost_its_disks() {
-    present_forged_version(1, true, &[1]);
+    present_forged_version(1, true, true, &[1]);
 }
 
 #[test]
 fn revoked_keys_forge_no_version_below_the_named_one() {
-    present_forged_version(3, true, &[]);
+    present_forged_version(3, true, true, &[]);
+}
+
+#[test]
+fn revoked_keys_forge_no_version_after_a_revocation_that_names_none() {
+    present_forged_version(1, false, false, &[1]);
+    present_forged_version(1, true, false, &[]);
 }
 
 #[test]

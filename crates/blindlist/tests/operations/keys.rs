@@ -55,7 +55,7 @@ fn renewal_revocation_and_root_rotation_restart_no_node_and_refuse_no_check() {
                 && reports["a-frontend-1"]["lease_count"] == 0
                 && get_details(&rehearsal, "b/g1")
                     .values()
-                    .all(|report| report["key_statement_serials"] == json!([1009, 0, 1001]))
+                    .all(|report| report["key_statement_serials"] == json!([1010, 0, 1002]))
         });
         // The revoked store has not heard of its revocation.
         let output = rehearsal.run_script("blindlist status --dir a/g1 a-store-2").expect_exit_code(1).stdout;

@@ -170,6 +170,22 @@ fn host_refuses_a_site_that_lacks_one_of_its_revocations_until_the_statements_ar
 }
 
 #[test]
+fn host_refuses_a_revocation_from_backups_that_reaches_only_the_present_minimum() {
+    let rehearsal = Rehearsal::configure("");
+    rehearsal.run_script("mkdir restored; cp -a a/g1 a/offline restored").expect_exit_code(0);
+    revoke_keys(&rehearsal, "a-store-1");
+    rehearsal.run_script("blindlist init push --dir a/g1 --rotate a-store-1; sign_offline a").expect_exit_code(0);
+    let revoke = "blindlist init revoke --dir restored/g1 --root-key restored/offline/root.toml a-store-1 >/dev/null";
+    let push = "blindlist init push --dir restored/g1 a-store-0";
+    rehearsal.run_script(&format!("{revoke}; {push}")).expect_error("repeat each revocation");
+    assert_eq!(list_revoked_stores(&rehearsal), [false; 3]);
+    rehearsal
+        .run_script(&format!("cp a/g1/public/a-keys.toml restored/g1/public; {revoke}; {push}"))
+        .expect_exit_code(0);
+    assert_eq!(list_revoked_stores(&rehearsal), [false, true, false]);
+}
+
+#[test]
 fn revoked_key_gets_no_delegation_after_its_root_is_retired() {
     let rehearsal = Rehearsal::configure("");
     rehearsal.run_script("cp -a a/g1/nodes backup").expect_exit_code(0);
