@@ -12,7 +12,7 @@ One rule now decides whether a file is complete, and an incomplete one applies a
 
 | Question | Options | Choice |
 |---|---|---|
-| What must not change during `removal_delay`? | Each entry's absence, or the file's entries | The file's. A download that is cut at another offset each time then removes nothing. A feed without final newlines that changes more often needs `is_complete`, which its fault names. |
+| What must not change during `removal_delay`? | Each entry's absence, or the file's entries | At first the file's, so that a download that is cut at another offset each time removed nothing. So did a feed without final newlines that changed more often, and [each absence now has its time](independent-check-feeds.md#the-rest-by-a-second-reader). |
 | Which import is "the last" for an older file? | Any, or the last complete one | The last complete one for a complete file. An interrupted download has a later time than the server's file. |
 | Who is a new leader? | Each process, or each data directory | Each data directory, by a random ID in it. Otherwise a crash just after a daily download would delay that file by a day. |
 | "Lacks at most five" of what? | The last complete file, or all of the feed's entries | All. It needs no mark on each entry, and only errs towards the delay. |

@@ -39,12 +39,26 @@ The cost: if an edit removes only the last entries of a plain file, an older ver
 
 `confirmed_cut_outdates_download.py` and the variant `--appended` of `complete_download_stays_outdated.py` are back, without an expected failure. `file_model.rs` has the new rule.
 
-## Still open
+### The rest, by a second reader
 
-- The last two rows above. Files and times equal those of a removal that an old copy follows. The feed has a fault until the server's next version.
-- Entries that pass their STIX `valid_until` stay listed, with the fault `shrunk`, if they are over half of their feed (15 of 20 stayed; 3 of 20 ended).
-- A feed without a final newline, or whose last entry leaves with five others, removes nothing while it changes more often than `removal_delay`. Its fault names the setting.
-- A new `url` whose `Last-Modified` precedes the last import is `outdated` until it changes. A response with `Content-Encoding: gzip` and a length, or with `Chunked` in capitals, does not count as whole.
+| Find | Fix |
+|---|---|
+| Entries past their STIX `valid_until` stayed listed if they were over half of their feed (15 of 20), or on a TAXII page with `more`. | The import returns their hashes. They count toward no rule, and leave even while the file is held. Skipping the guard for an unchanged file would have missed a feed that is downloaded again at each poll. |
+| An incomplete file that changed more often than `removal_delay` never removed anything. If it had lost a withdrawal, it never added anything either. | Each removal, last line and loss of withdrawals has its own start time in the feed's state. The cost: downloads that are cut at varying offsets for the whole delay remove the entries that all of them lack, as one constant cut did. |
+| A new `url` with an earlier `Last-Modified` was `outdated`. | The state has the URL's digest, and times compare only within one. |
+| `Chunked` in capitals did not count as whole. New: an HTTP/1.0 response with that header did, although it ends by closing the connection. | The comparison follows the HTTP client's. |
+| New: the entry `v.test/page?id=7` did not list `v.test/x%3F/..%2Fpage?id=7`. | That reading now also has the query. |
+| A change that was confirmed after `export --feed-state` did not reach the next deployment. | `feeds freeze` is a replicated flag that refuses every edit, and the export needs it. Stopping the publisher first would not stop a standby, and leaves no node to confirm the newest version. |
+
+For the delay, one timer that no change restarts would apply whichever cut arrives when it ends. A mark on each entry needs no limit, but changes the encoding of every entry and does not cover exceptions.
+
+Changed tests: `change_restarts_the_delay_...` is now `return_of_an_entry_restarts_its_delay_...`, and `file_model.rs` has the same rule. The scenarios `seed_mixes_export_and_feed_state` and
+`truncated_export_seeds_generation` freeze before their own export. `replacement.rs` also asserts both refusals. `canonical_form.rs` has the new bound of expressions.
+
+## Limits by nature
+
+- The last two rows of the table of cuts, and the cost below it. Their files and times equal those of a removal that an old copy follows, so a rule that fixes one breaks the other. This is the contract's sentence in `docs/feeds.md`.
+- A response with an unrequested `Content-Encoding: gzip` and a length does not count as whole, since the HTTP client removes both headers. Its file follows the other rules.
 - **Bug 314 has no simple exact form.** A record is a hash, so a deep wildcard matches only if every lookup tries every parent domain with every directory. That removes the bound of 30 expressions, lets a page's
   author choose how many prefilter matches and slots a check takes, and departs from the Safe Browsing vectors. Listing the nearest parent would block sites that no source names. This was not built or measured.
 

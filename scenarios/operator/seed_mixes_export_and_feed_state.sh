@@ -5,7 +5,9 @@
 source "$(dirname "$0")/common.sh"
 deploy_all
 run_sections "Replace the deployment" Plan "Create the sites"
+site=g1 run_publisher_command feeds freeze || fail_harness "the freeze failed"
 site=g1 run_publisher_command export --feed-state g2/feed-state >export.jsonl || fail_harness "export failed"
+site=g1 run_publisher_command feeds freeze --end || fail_harness "the end of the freeze failed"
 site=g1 run_publisher_command allow listed-5.example 2>&1 | grep '"removed":1' ||
     fail_harness "allow failed"
 ! $is_control || rm publisher/g2/feed-state

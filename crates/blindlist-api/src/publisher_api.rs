@@ -116,6 +116,8 @@ pub enum Command {
         #[serde(skip_serializing_if = "Option::is_none")]
         size_overrides: Option<SizeOverrides>,
     },
+    /// Starts or ends the refusal of every change to the list.
+    Freeze { is_frozen: bool, dry_run: bool },
     /// Saves the same list in a table for `max_records`. Completes with the number of that version.
     Resize { max_records: u64, dry_run: bool },
     /// Completes with a [`TableSize`].

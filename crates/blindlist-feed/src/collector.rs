@@ -40,6 +40,7 @@ pub(crate) struct Collector<'a> {
     /// See [`EntryBuffer::may_be_empty`], for the current file.
     pub may_be_empty: bool,
     next_change_time: Option<SystemTime>,
+    expired_hashes: Vec<[u8; 32]>,
     skipped: Vec<SkippedEntry>,
     pub files: Vec<FileSummary>,
 }
@@ -54,6 +55,7 @@ impl<'a> Collector<'a> {
             last_row: RowHashes::default(),
             may_be_empty: false,
             next_change_time: None,
+            expired_hashes: Vec::new(),
             skipped: Vec::new(),
             files: Vec::new(),
         }
@@ -108,12 +110,14 @@ impl<'a> Collector<'a> {
         let exceptions = select_exceptions(&self.exceptions, &self.entries, &self.important_rules);
         self.retain_exclusive_hashes(&exceptions);
         let (changes, expressions) = self.entries.into_changes();
+        self.expired_hashes.par_sort_unstable();
         Ok(Import {
             duplicate_count: self.files.iter().map(|file| file.entry_count).sum::<u64>() - changes.len() as u64,
             changes,
             expressions,
             exceptions,
             next_change_time: self.next_change_time,
+            expired_hashes: self.expired_hashes,
             skipped: self.skipped,
             skipped_count: self.files.iter().map(|file| file.skipped_count).sum(),
             files: self.files,
@@ -314,6 +318,7 @@ impl<Item: Send + Sync + 'static> FileCollector<'_, '_, Item> {
         self.collector.may_be_empty |= buffer.may_be_empty;
         self.collector.next_change_time =
             self.collector.next_change_time.into_iter().chain(buffer.next_change_time).min();
+        self.collector.expired_hashes.append(&mut buffer.expired_hashes);
         self.counts.rows += buffer.counts.rows;
         self.counts.skipped += buffer.counts.skipped;
         self.counts.unreadable += buffer.counts.unreadable;

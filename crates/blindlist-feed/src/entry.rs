@@ -142,6 +142,7 @@ pub(crate) struct EntryBuffer {
     pub cancellations: Cancellations,
     pub columns: Option<ColumnReport>,
     pub next_change_time: Option<SystemTime>,
+    pub expired_hashes: Vec<[u8; 32]>,
     /// Whether a row shows that the file is no failed download, even if it lists nothing.
     pub may_be_empty: bool,
     pub refusal: Option<RefusalReason>,
@@ -164,6 +165,7 @@ impl EntryBuffer {
             cancellations: Cancellations::default(),
             columns: None,
             next_change_time: None,
+            expired_hashes: Vec::new(),
             may_be_empty: false,
             refusal: None,
         }

@@ -71,6 +71,8 @@ pub struct Import {
     pub exceptions: Vec<Exception>,
     /// The earliest time after [`now`](crate::ImportOptions::now) at which an indicator starts or ceases to be valid.
     pub next_change_time: Option<SystemTime>,
+    /// The entries of the indicators that have ceased to be valid, in ascending order. Another one may still list them.
+    pub expired_hashes: Vec<[u8; 32]>,
     /// The first skipped entries, in input order, at most `max_skipped_samples`.
     pub skipped: Vec<SkippedEntry>,
     /// Number of skipped entries, including those not in `skipped`.

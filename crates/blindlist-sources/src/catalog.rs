@@ -36,6 +36,7 @@ pub(crate) enum ReservedKey {
     ExceptionOverrides = 14,
     HasDomainList = 15,
     Expiry = 16,
+    IsFrozen = 17,
 }
 
 /// Returns the reserved key with the last byte `index`.
@@ -120,6 +121,18 @@ pub(crate) struct FeedState {
     pub next_import_time: Option<u64>,
     /// Whether a rollback of this feed has replaced its contents, so that its files are ignored.
     pub is_rolled_back: bool,
+    /// The digest of the URL from which its last file was downloaded.
+    pub url_digest: Option<String>,
+    pub delayed: DelayedChanges,
+}
+
+/// Since when every file of a feed has had each change that waits for `removal_delay`, in Unix seconds.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct DelayedChanges {
+    /// The entries and exceptions that the files lack, and those of a new unterminated last line.
+    pub start_times: BTreeMap<Hash, u64>,
+    /// The fall of [`AppliedFile::cancelled_count`].
+    pub cancellation_loss_time: Option<u64>,
 }
 
 /// The contents of `feeds.toml` that apply.
@@ -200,6 +213,8 @@ pub(crate) struct Catalog {
     /// Whether a rollback has restored or removed the exception of each expression, against its sources.
     pub exception_overrides: BTreeMap<String, bool>,
     pub expiry: ExpiryTimes,
+    /// Whether every edit is refused, so that an export stays complete.
+    pub is_frozen: bool,
 }
 
 impl Catalog {
@@ -224,6 +239,7 @@ impl Catalog {
             has_replacement: ReservedKey::HasReplacement.read_value(metadata)?,
             has_domain_list: ReservedKey::HasDomainList.read_value(metadata)?,
             expiry: ReservedKey::Expiry.read_value(metadata)?,
+            is_frozen: ReservedKey::IsFrozen.read_value(metadata)?,
             exceptions: ReservedKey::Exceptions.read_value(metadata)?,
             exception_overrides: ReservedKey::ExceptionOverrides.read_value(metadata)?,
         })
@@ -239,6 +255,7 @@ impl Catalog {
             ReservedKey::HasReplacement.encode_value(&self.has_replacement),
             ReservedKey::HasDomainList.encode_value(&self.has_domain_list),
             ReservedKey::Expiry.encode_value(&self.expiry),
+            ReservedKey::IsFrozen.encode_value(&self.is_frozen),
             ReservedKey::Feeds.encode_value(&self.feeds),
             ReservedKey::RemovedFeeds.encode_value(&self.removed_feeds),
             ReservedKey::Settings.encode_value(&self.settings),

@@ -9,7 +9,7 @@ use std::time::Duration;
 use std::{fs, thread};
 
 use blindlist_runtime::lock;
-use ureq::http::{HeaderName, HeaderValue, StatusCode, header};
+use ureq::http::{HeaderName, HeaderValue, StatusCode, Version, header};
 use ureq::tls::{RootCerts, TlsConfig};
 
 /// How one feed is downloaded.
@@ -104,7 +104,9 @@ impl Downloader {
             StatusCode::NOT_MODIFIED if path.exists() => return Ok(()),
             status => return Err(format!("http status: {}", status.as_u16()).into()),
         }
-        let is_chunked = parts.headers.get(header::TRANSFER_ENCODING).is_some_and(|value| value == "chunked");
+        // HTTP/1.0 has no chunks, so that header does not delimit its body.
+        let coding = parts.headers.get(header::TRANSFER_ENCODING).filter(|_| parts.version >= Version::HTTP_11);
+        let is_chunked = coding.is_some_and(|value| value.as_bytes().eq_ignore_ascii_case(b"chunked"));
         let is_whole = is_chunked || body.content_length().is_some();
         fs::create_dir_all(&self.directory)?;
         let mut file = tempfile::NamedTempFile::new_in(&self.directory)?;

@@ -161,8 +161,24 @@ impl ListEditor {
         self.writer.read_unix_seconds()
     }
 
-    /// Saves the update that `operation` returns, and passes its other result on.
+    /// Saves the update that `operation` returns, and passes its other result on. Fails while the list is frozen.
     pub fn edit_list<T: Send + 'static>(
+        &self,
+        context: EditContext,
+        operation: impl FnOnce(&Sources<'_>) -> Result<(Update, T), SourceError> + Send + 'static,
+    ) -> Result<(PublishReport, T), Failure> {
+        self.save_update(
+            context,
+            |sources| if sources.catalog.is_frozen { Err(SourceError::Frozen) } else { operation(sources) },
+        )
+    }
+
+    /// Starts or ends the refusal of all other edits.
+    pub fn set_frozen(&self, context: EditContext, is_frozen: bool) -> Result<PublishReport, Failure> {
+        Ok(self.save_update(context, move |sources| Ok((sources.set_frozen(is_frozen), ())))?.0)
+    }
+
+    fn save_update<T: Send + 'static>(
         &self,
         EditContext { dry_run, is_current, audit_note }: EditContext,
         operation: impl FnOnce(&Sources<'_>) -> Result<(Update, T), SourceError> + Send + 'static,

@@ -245,7 +245,7 @@ impl FeedDirectory {
             if is_unchanged { Ok(result) } else { Err(io::Error::other("the file is being written")) }
         });
         let result = result.flatten().map_err(|error| FileRefusal { cause: error.to_string(), is_permanent: false })?;
-        let import = result.map_err(|error| FileRefusal {
+        let mut import = result.map_err(|error| FileRefusal {
             cause: match &error.reason {
                 reason @ RefusalReason::Empty => format!(
                     "{reason}; only if the feed is really empty, run `feeds accept` to remove all of its entries"
@@ -271,6 +271,8 @@ impl FeedDirectory {
             cancelled_count: summary.cancelled_count,
             columns: summary.columns.as_ref().map(ToString::to_string),
             next_change_time: next_change_time.map(|time| time.as_secs() + 1),
+            expired_hashes: std::mem::take(&mut import.expired_hashes),
+            url_digest: settings.download.as_ref().map(|download| download.url.clone()),
             ..ParsedFile::default()
         };
         Ok((parsed, import.into()))

@@ -1,16 +1,20 @@
 //! The rules that decide what a watched file may change. `docs/feeds.md` states them.
 
+use std::collections::BTreeSet;
 use std::time::{Duration, UNIX_EPOCH};
 
 use blindlist_feed::Ending;
 
-use crate::catalog::{AppliedFile, FeedState, FileTime, ImportStamp};
+use crate::Hash;
+use crate::catalog::{AppliedFile, DelayedChanges, FeedState, FileTime, ImportStamp};
 use crate::guard::{FEW_ENTRIES, SizeChange, has_end_marker};
 
 /// A few unknown entries in place of over this many times as many are the links of an error response.
 const ERROR_RESPONSE_FACTOR: u64 = 10;
 /// A rolling window that lacks its last entry may fall to its count divided by this.
 const WINDOW_FALL_DIVISOR: u64 = 10;
+/// The changes of one feed that wait for `removal_delay` at a time. It bounds the size of the replicated state.
+const MAX_DELAYED_COUNT: usize = 16_384;
 /// The last second that RFC 3339 can express.
 const MAX_UNIX_SECONDS: u64 = 253_402_300_799;
 
@@ -41,29 +45,37 @@ pub struct ParsedFile {
     pub(crate) columns: Option<String>,
     /// When the validity of one of its entries starts or ends, in Unix seconds.
     pub(crate) next_change_time: Option<u64>,
+    /// The entries whose validity has ended, in ascending order.
+    pub(crate) expired_hashes: Vec<Hash>,
+    /// The digest of the URL from which it was downloaded.
+    pub(crate) url_digest: Option<String>,
     pub(crate) content_digest: [u8; 32],
     pub(crate) entry_count: u64,
 }
 
 /// How the entries of a feed's file relate to those that the feed has.
-#[derive(Clone, Copy, Default)]
+#[derive(Default)]
 pub(crate) struct FeedDifference {
     /// The entries that both have.
     pub shared_count: u64,
-    /// The entries and exceptions that the file lacks.
-    pub missing_count: u64,
+    /// The entries and exceptions that the file lacks, apart from `expired_hashes`.
+    pub missing_hashes: Vec<Hash>,
+    /// The entries whose end the file states. No cut causes that, so no rule counts them.
+    pub expired_hashes: Vec<Hash>,
     /// Whether the file has the last entry of the last complete one.
     pub has_last_entry: bool,
-    /// Whether an unterminated last line states something that the feed does not.
-    pub is_last_line_new: bool,
+    /// What an unterminated last line states and the feed does not.
+    pub new_last_line_hashes: Vec<Hash>,
 }
 
 /// What a feed's file may change.
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(PartialEq, Eq)]
 pub(crate) enum Verdict {
     Ignore,
-    /// Its terminated lines apply, and nothing is removed.
-    AddLines,
+    /// Its terminated lines apply. A removal or an unterminated line applies only to `due_hashes`.
+    AddLines {
+        due_hashes: BTreeSet<Hash>,
+    },
     Apply,
 }
 
@@ -114,10 +126,10 @@ impl ParsedFile {
     }
 
     /// Returns the start of the fault of a file that is not complete.
-    fn describe_incompleteness(&self, difference: FeedDifference) -> Option<String> {
-        let FeedDifference { missing_count, has_last_entry, .. } = difference;
+    fn describe_incompleteness(&self, difference: &FeedDifference) -> Option<String> {
+        let missing_count = difference.missing_hashes.len() as u64;
         let may_be_whole = self.is_declared_complete()
-            || has_last_entry
+            || difference.has_last_entry
             || missing_count <= FEW_ENTRIES
             || self.rules.is_rolling_window;
         self.describe_truncation().or_else(|| {
@@ -133,12 +145,12 @@ impl FeedState {
     pub(crate) fn find_outdated_cause(
         &self,
         file: &ParsedFile,
-        difference: FeedDifference,
+        difference: &FeedDifference,
         unix_seconds: u64,
     ) -> Option<&'static str> {
         // An interrupted download has the time of its last write, which is later than that of the complete file.
         // It may also have been applied, so a file that continues the applied one may be older than that.
-        let is_continuation = difference.missing_count == 0
+        let is_continuation = difference.missing_hashes.is_empty()
             && file.ending.last_entry != self.applied.last_entry
             && file.stamp.modification_time > self.applied.superseded_time;
         let modification_time = match file.describe_incompleteness(difference) {
@@ -151,10 +163,10 @@ impl FeedState {
             .filter(|_| file.content_digest != self.content_digest)
     }
 
-    /// Returns what a file that fails the size guard may change, and its fault.
-    fn guard_size(&self, file: &ParsedFile, difference: FeedDifference) -> Option<(Verdict, String)> {
+    /// Returns whether a file that fails the size guard may add its lines, and its fault.
+    fn guard_size(&self, file: &ParsedFile, difference: &FeedDifference) -> Option<(bool, String)> {
         let size = SizeChange {
-            previous_count: self.applied.entry_count,
+            previous_count: self.applied.entry_count.saturating_sub(difference.expired_hashes.len() as u64),
             entry_count: file.entry_count,
             is_declared_complete: file.is_declared_complete(),
             is_rolling_window: file.rules.is_rolling_window,
@@ -166,13 +178,13 @@ impl FeedState {
         let is_window_cut = size.entry_count < size.previous_count / WINDOW_FALL_DIVISOR
             && !difference.has_last_entry
             && !size.is_declared_complete;
-        let (verdict, direction, previous_count, effect) =
+        let (adds_lines, direction, previous_count, effect) =
             if (SizeChange { previous_count: self.applied.nonzero_count, ..size }).is_large_rise() {
-                (Verdict::Ignore, "grown", self.applied.nonzero_count, "is ignored")
+                (false, "grown", self.applied.nonzero_count, "is ignored")
             } else if is_error_response {
-                (Verdict::Ignore, "shrunk", size.previous_count, "may be an error response, and is ignored")
+                (false, "shrunk", size.previous_count, "may be an error response, and is ignored")
             } else if size.is_large_fall() || is_window_cut {
-                (Verdict::AddLines, "shrunk", size.previous_count, "removes nothing")
+                (true, "shrunk", size.previous_count, "removes nothing")
             } else {
                 return None;
             };
@@ -182,46 +194,79 @@ impl FeedState {
             "; if its size varies by design, set `rolling_window = true` for it in feeds.toml"
         };
         let remedy = format!("the file {effect} until the size recovers or `feeds accept` is run{setting}");
-        Some((verdict, format!("{direction}: {} entries after {previous_count}; {remedy}", size.entry_count)))
+        Some((adds_lines, format!("{direction}: {} entries after {previous_count}; {remedy}", size.entry_count)))
     }
 
     /// Decides what `file` may change, and records it with any hold.
-    pub(crate) fn guard_file(&mut self, file: &ParsedFile, difference: FeedDifference, unix_seconds: u64) -> Verdict {
+    pub(crate) fn guard_file(&mut self, file: &ParsedFile, difference: &FeedDifference, unix_seconds: u64) -> Verdict {
+        self.select_source(file);
+        let previous = std::mem::take(&mut self.delayed);
         let change_time = self.record_import(file, unix_seconds);
-        let due_time = change_time.saturating_add(file.rules.removal_delay.as_secs());
-        let incompleteness = file.describe_incompleteness(difference).filter(|_| unix_seconds < due_time);
+        let compute_due_time = |time: u64| time.saturating_add(file.rules.removal_delay.as_secs());
+        let is_due = |time: &u64| compute_due_time(*time) <= unix_seconds;
         // The missing part may have the lines that cancel the entries that look new.
         let lacks_cancellations = file.cancelled_count < self.applied.cancelled_count;
-        let (verdict, fault) = match (self.guard_size(file, difference), incompleteness) {
-            (Some(hold), _) => hold,
-            (None, None) => {
-                if file.describe_truncation().is_none() {
-                    self.record_applied_time(file, difference.missing_count > 0, unix_seconds);
-                }
-                self.record_applied_file(file);
-                return Verdict::Apply;
+        if let Some((adds_lines, fault)) = self.guard_size(file, difference) {
+            self.hold = Some(fault);
+            return if adds_lines && !lacks_cancellations { self.add_lines(difference, []) } else { Verdict::Ignore };
+        }
+        let Some(cause) = file.describe_incompleteness(difference).filter(|_| !is_due(&change_time)) else {
+            if file.describe_truncation().is_none() {
+                self.record_applied_time(file, !difference.missing_hashes.is_empty(), unix_seconds);
             }
-            (None, Some(cause)) => {
-                self.next_import_time = self.next_import_time.into_iter().chain([due_time]).min();
-                if difference.missing_count == 0 && !difference.is_last_line_new && !lacks_cancellations {
-                    self.record_applied_count(file.entry_count);
-                    return Verdict::AddLines;
-                }
-                let window_setting = if cause.starts_with("incomplete") {
-                    ", or `rolling_window = true` if it holds only recent entries"
-                } else {
-                    ""
-                };
-                let fault = format!(
-                    "{cause}, so it applies fully at {} unless it changes; `feeds accept` applies it now; set \
-                     `is_complete = true` for it in feeds.toml if it is always replaced atomically{window_setting}",
-                    format_time(due_time)
-                );
-                (Verdict::AddLines, fault)
-            }
+            self.record_applied_file(file);
+            return Verdict::Apply;
         };
-        self.hold = Some(fault);
-        if lacks_cancellations { Verdict::Ignore } else { verdict }
+        let changed_hashes = difference.missing_hashes.iter().chain(&difference.new_last_line_hashes);
+        let (known, new): (Vec<_>, Vec<_>) = changed_hashes.partition(|hash| previous.start_times.contains_key(*hash));
+        let change_count = known.len() + new.len();
+        let get_start_time = |hash: &Hash| (*hash, previous.start_times.get(hash).copied().unwrap_or(unix_seconds));
+        self.delayed = DelayedChanges {
+            start_times: known.into_iter().chain(new).take(MAX_DELAYED_COUNT).map(get_start_time).collect(),
+            cancellation_loss_time: lacks_cancellations
+                .then(|| previous.cancellation_loss_time.unwrap_or(unix_seconds)),
+        };
+        let start_times = self.delayed.start_times.values().chain(&self.delayed.cancellation_loss_time);
+        let due_times = start_times.chain([&change_time]).map(|time| compute_due_time(*time));
+        self.next_import_time = due_times.chain(self.next_import_time).min();
+        let window_setting = if cause.starts_with("incomplete") {
+            ", or `rolling_window = true` if it holds only recent entries"
+        } else {
+            ""
+        };
+        self.hold = Some(format!(
+            "{cause}, so it applies fully at {} unless it changes; `feeds accept` applies it now; set \
+             `is_complete = true` for it in feeds.toml if it is always replaced atomically{window_setting}",
+            format_time(compute_due_time(change_time))
+        ));
+        if self.delayed.cancellation_loss_time.is_some_and(|time| !is_due(&time)) {
+            return Verdict::Ignore;
+        }
+        if self.delayed.cancellation_loss_time.take().is_some() {
+            self.applied.cancelled_count = file.cancelled_count;
+        }
+        let due_hashes = Vec::from_iter(self.delayed.start_times.extract_if(.., |_, time| is_due(time)));
+        let due_count = due_hashes.len();
+        let verdict = self.add_lines(difference, due_hashes.into_iter().map(|(hash, _)| hash));
+        self.hold.take_if(|_| due_count == change_count);
+        if due_count > 0 || change_count == 0 {
+            self.record_applied_count(file.entry_count);
+        }
+        verdict
+    }
+
+    /// Returns the verdict that adds a file's lines, and applies its expiries and its changes to `due_hashes`.
+    fn add_lines(&mut self, difference: &FeedDifference, due_hashes: impl IntoIterator<Item = Hash>) -> Verdict {
+        self.applied.entry_count = self.applied.entry_count.saturating_sub(difference.expired_hashes.len() as u64);
+        Verdict::AddLines { due_hashes: difference.expired_hashes.iter().copied().chain(due_hashes).collect() }
+    }
+
+    /// Forgets the modification times if `file` comes from another URL, with whose times they do not compare.
+    pub(crate) fn select_source(&mut self, file: &ParsedFile) {
+        if self.url_digest != file.url_digest {
+            self.stamp.modification_time = FileTime::default();
+            (self.applied.modification_time, self.applied.superseded_time) = Default::default();
+        }
     }
 
     /// Makes `file` the feed's contents, whatever the rules say.
@@ -249,6 +294,8 @@ impl FeedState {
             hold: None,
             next_import_time: file.next_change_time,
             is_rolled_back: false,
+            url_digest: file.url_digest.clone(),
+            delayed: DelayedChanges::default(),
         };
         change_time
     }

@@ -109,7 +109,6 @@ impl FeedBatch {
 }
 
 /// A feed of a batch that is not outdated.
-#[derive(Clone, Copy)]
 struct Candidate {
     feed_index: u32,
     difference: FeedDifference,
@@ -121,10 +120,18 @@ struct Candidate {
 struct FeedEdit<'a> {
     feed_index: u32,
     feed_id: u32,
-    may_remove: bool,
-    /// The hashes of an unterminated line that is held.
-    held_hashes: &'a [Hash],
+    verdict: Verdict,
+    /// The hashes of an unterminated last line.
+    unterminated_hashes: &'a [Hash],
     is_adoption: bool,
+}
+
+impl FeedEdit<'_> {
+    /// Returns whether the feed follows its file for `hash`. `is_stated` tells whether the file has it.
+    fn applies_to(&self, hash: &Hash, is_stated: bool) -> bool {
+        let Verdict::AddLines { due_hashes } = &self.verdict else { return self.verdict == Verdict::Apply };
+        (is_stated && !self.unterminated_hashes.contains(hash)) || due_hashes.contains(hash)
+    }
 }
 
 impl Catalog {
@@ -147,20 +154,18 @@ impl Catalog {
     fn update_feed<'a>(
         &mut self,
         changed: &'a ChangedFeed,
-        candidate: Candidate,
+        candidate: &Candidate,
         unix_seconds: u64,
     ) -> Option<FeedEdit<'a>> {
         let new_feed = self.create_feed(&changed.name);
         self.removed_feeds.remove(&changed.name);
-        let (feed, mut held_hashes) = (self.feeds.entry(changed.name.clone()).or_insert(new_feed), &[][..]);
+        let (feed, mut unterminated_hashes) = (self.feeds.entry(changed.name.clone()).or_insert(new_feed), &[][..]);
         let mut verdict = Verdict::Apply;
         match &changed.action {
             FeedAction::Import(_) if feed.is_rolled_back => verdict = Verdict::Ignore,
             FeedAction::Import(file) => {
-                verdict = feed.guard_file(file, candidate.difference, unix_seconds);
-                if verdict == Verdict::AddLines {
-                    held_hashes = list_unterminated_hashes(&file.ending);
-                }
+                verdict = feed.guard_file(file, &candidate.difference, unix_seconds);
+                unterminated_hashes = list_unterminated_hashes(&file.ending);
             }
             FeedAction::Accept(file) | FeedAction::Adopt(file) => feed.accept_file(file, unix_seconds),
             FeedAction::Restore => {
@@ -172,14 +177,14 @@ impl Catalog {
         if verdict == Verdict::Ignore || candidate.is_unchanged {
             return None;
         }
-        let (feed_id, may_remove) = (feed.id, verdict == Verdict::Apply);
+        let (feed_id, is_adoption) = (feed.id, matches!(changed.action, FeedAction::Adopt(_)));
+        let edit = FeedEdit { feed_index: candidate.feed_index, feed_id, verdict, unterminated_hashes, is_adoption };
         self.edit_exceptions(SourceId::Feed(feed_id), |exceptions| {
-            exceptions.retain(|_| !may_remove);
-            let is_whole = |expression: &&String| !held_hashes.contains(&hash_expression(expression));
-            exceptions.extend(changed.exceptions.iter().filter(is_whole).cloned());
+            exceptions.retain(|expression| !edit.applies_to(&hash_expression(expression), false));
+            let is_applied = |expression: &&String| edit.applies_to(&hash_expression(expression), true);
+            exceptions.extend(changed.exceptions.iter().filter(is_applied).cloned());
         });
-        let is_adoption = matches!(changed.action, FeedAction::Adopt(_));
-        Some(FeedEdit { feed_index: candidate.feed_index, feed_id, may_remove, held_hashes, is_adoption })
+        Some(edit)
     }
 }
 
@@ -192,7 +197,8 @@ impl Sources<'_> {
         for (feed_index, ChangedFeed { name, action, .. }) in (0..).zip(&batch.feeds) {
             let mut candidate = Candidate { feed_index, difference: FeedDifference::default(), is_unchanged: false };
             if let FeedAction::Import(file) = action {
-                let feed = self.catalog.feeds.get(name).cloned().unwrap_or_else(|| self.catalog.create_feed(name));
+                let mut feed = self.catalog.feeds.get(name).cloned().unwrap_or_else(|| self.catalog.create_feed(name));
+                feed.select_source(file);
                 candidate.is_unchanged = feed.content_digest == file.content_digest
                     && feed.hold.is_none()
                     && feed.next_import_time.is_none();
@@ -201,7 +207,7 @@ impl Sources<'_> {
                 } else {
                     self.compare_file(batch, feed_index, &feed, file)?
                 };
-                if let Some(cause) = feed.find_outdated_cause(file, candidate.difference, self.unix_seconds) {
+                if let Some(cause) = feed.find_outdated_cause(file, &candidate.difference, self.unix_seconds) {
                     refusals.insert(name.clone(), FeedRefusal::Outdated(cause));
                     if !catalog.feeds.contains_key(name) {
                         // The refusal outlasts the time in which other feeds name that publisher.
@@ -213,6 +219,7 @@ impl Sources<'_> {
             }
             candidates.push(candidate);
         }
+        let mut candidates = Vec::from_iter(&candidates);
         let update = self.rewrite_feeds(catalog.clone(), batch, &candidates)?;
         if self.check_limits(&update).is_ok() {
             return Ok((update, refusals));
@@ -236,23 +243,30 @@ impl Sources<'_> {
         Ok((update, refusals))
     }
 
-    /// Returns how many entries of the feed `feed_id` its file has, and lacks.
-    fn count_listings(&self, batch: &FeedBatch, feed_index: u32, feed_id: u32) -> Result<(u64, u64), SourceError> {
-        let count_shard = |index| {
+    /// Returns how many entries of the feed `feed_id` its file has, and those that it lacks.
+    fn compare_listings(
+        &self,
+        batch: &FeedBatch,
+        feed_index: u32,
+        feed_id: u32,
+    ) -> Result<(u64, Vec<Hash>), SourceError> {
+        let compare_shard = |index| {
             let start = batch.records.partition_point(|record| get_metadata_shard_index(&record.entry.hash) < index);
-            let (mut records, mut shared_count, mut missing_count) = (batch.records[start..].iter().peekable(), 0, 0);
+            let (mut records, mut shared_count, mut missing_hashes) =
+                (batch.records[start..].iter().peekable(), 0, Vec::new());
             for (hash, value) in self.metadata.iter_shard(index).filter(|(key, _)| !is_reserved_key(key)) {
                 if Entry::has_listing(value, &[feed_id])? {
                     let get_key = |record: &FeedRecord| (record.entry.hash, record.feed_index);
                     while records.next_if(|record| get_key(record) < (*hash, feed_index)).is_some() {}
                     let is_shared = records.next_if(|record| get_key(record) == (*hash, feed_index)).is_some();
-                    *if is_shared { &mut shared_count } else { &mut missing_count } += 1;
+                    if is_shared { shared_count += 1 } else { missing_hashes.push(*hash) }
                 }
             }
-            Ok((shared_count, missing_count))
+            Ok((shared_count, missing_hashes))
         };
-        let counts = (0..METADATA_SHARD_COUNT).into_par_iter().map(count_shard);
-        counts.try_reduce(Default::default, |left, right| Ok((left.0 + right.0, left.1 + right.1)))
+        let shards = (0..METADATA_SHARD_COUNT).into_par_iter().map(compare_shard);
+        let (counts, hashes): (Vec<u64>, Vec<Vec<Hash>>) = shards.collect::<Result<_, SourceError>>()?;
+        Ok((counts.iter().sum(), hashes.concat()))
     }
 
     fn compare_file(
@@ -269,13 +283,21 @@ impl Sources<'_> {
                 None => known_exceptions().any(|expression| hash_expression(expression) == *hash),
             };
         let exceptions = &batch.feeds[feed_index as usize].exceptions;
-        let (shared_count, missing_count) = self.count_listings(batch, feed_index, feed.id)?;
+        let (shared_count, absent_hashes) = self.compare_listings(batch, feed_index, feed.id)?;
+        let (expired_hashes, mut missing_hashes): (Vec<_>, Vec<_>) =
+            absent_hashes.into_iter().partition(|hash| file.expired_hashes.binary_search(hash).is_ok());
+        let missing_exceptions = known_exceptions().filter(|known| !exceptions.contains(*known));
+        missing_hashes.extend(missing_exceptions.map(|expression| hash_expression(expression)));
         Ok(FeedDifference {
             shared_count,
-            missing_count: missing_count
-                + known_exceptions().filter(|known| !exceptions.contains(*known)).count() as u64,
+            missing_hashes,
+            expired_hashes,
             has_last_entry: feed.applied.last_entry.is_some_and(|hash| batch.find_record(feed_index, hash).is_some()),
-            is_last_line_new: !list_unterminated_hashes(&file.ending).iter().all(is_known),
+            new_last_line_hashes: list_unterminated_hashes(&file.ending)
+                .iter()
+                .copied()
+                .filter(|hash| !is_known(hash))
+                .collect(),
         })
     }
 
@@ -284,12 +306,12 @@ impl Sources<'_> {
         &self,
         mut catalog: Catalog,
         batch: &FeedBatch,
-        selection: &[Candidate],
+        selection: &[&Candidate],
     ) -> Result<Update, SourceError> {
-        let get_feed = |candidate: &Candidate| &batch.feeds[candidate.feed_index as usize];
+        let get_feed = |candidate: &&Candidate| &batch.feeds[candidate.feed_index as usize];
         let edits = selection
             .iter()
-            .filter_map(|candidate| catalog.update_feed(get_feed(candidate), *candidate, self.unix_seconds));
+            .filter_map(|candidate| catalog.update_feed(get_feed(candidate), candidate, self.unix_seconds));
         let edits: Vec<_> = edits.collect();
         // Last, so that no new feed of this batch reuses the ID.
         for changed in selection.iter().map(get_feed).filter(|changed| matches!(changed.action, FeedAction::Remove)) {
@@ -302,10 +324,10 @@ impl Sources<'_> {
             if edits.is_empty() { (&[][..], Scope::Items) } else { (&batch.records[..], Scope::Feeds(&feed_ids)) };
         let mut rewrite = self.start_rewrite(&catalog, records, scope, |hash, records, entry| {
             let mut is_changed = false;
-            for edit in edits.iter().filter(|edit| !edit.held_hashes.contains(hash)) {
+            for edit in &edits {
                 let record = records.iter().find(|record| record.feed_index == edit.feed_index);
                 let listing_count = entry.listings.len();
-                is_changed |= (record.is_some() || edit.may_remove)
+                is_changed |= edit.applies_to(hash, record.is_some())
                     && entry.set_listing(edit.feed_id, record.and_then(|record| record.to_listing(edit.feed_id)));
                 let is_new_report = entry.listings.len() > listing_count;
                 if is_new_report && edit.is_adoption && !self.is_listed(hash) {

@@ -21,6 +21,7 @@ mod feed_settings;
 mod feed_update;
 mod feed_watcher;
 mod file_access;
+mod freeze;
 mod guard;
 mod manual;
 mod migration;
@@ -44,6 +45,7 @@ pub use feed_files::FeedDirectory;
 pub use feed_guard::ParsedFile;
 pub use feed_update::{FeedAction, FeedBatch, FeedRefusal};
 pub use feed_watcher::{FEED_DIRECTORY_NAME, FeedReport, FeedWatcher, FeedsReport};
+pub use freeze::remove_freeze;
 pub use guard::{FileEnding, SizeOverrides, check_first_list};
 pub use manual::{ManualMode, ManualOptions, Omissions, create_first_list, encode_domain_list_metadata};
 pub use popular_sites::PopularHosts;
@@ -113,6 +115,8 @@ pub enum SourceError {
     AuditEventTooLarge { size: usize, max_size: usize },
     #[error("the change at index {index} lacks the expression of its hash")]
     ExpressionMismatch { index: usize },
+    #[error("the list is frozen for an export; `feeds freeze --end` lets it change again")]
+    Frozen,
     #[error("a change has a reserved hash, which starts with 24 bytes of 0xff")]
     ReservedHash,
 }

@@ -10,6 +10,7 @@ use serde::Deserialize;
 use super::table::{is_withdrawal, parse_threat_type};
 use crate::cancellations::IndicatorVersion;
 use crate::entry::{EntryBuffer, Fields};
+use crate::location::{parse_location, trim_padding};
 use crate::{ColumnReport, SkipReason};
 
 /// The fields of [`StixObject`].
@@ -102,7 +103,11 @@ fn add_indicator(indicator: &StixObject, buffer: &mut EntryBuffer) -> Result<(),
         (parse_time(&indicator.valid_from)?, parse_time(&indicator.valid_until)?, buffer.options.now);
     let future_times = [start, end].into_iter().flatten().filter(|time| *time > now);
     buffer.next_change_time = future_times.chain(buffer.next_change_time).min();
-    if start.is_some_and(|start| now < start) || end.is_some_and(|end| end <= now) {
+    let has_expired = end.is_some_and(|end| end <= now);
+    for location in values.iter().filter(|_| has_expired).filter_map(|url| parse_location(trim_padding(url)).ok()) {
+        buffer.expired_hashes.extend(location.list_hashes());
+    }
+    if has_expired || start.is_some_and(|start| now < start) {
         buffer.may_be_empty = true;
         return Err(SkipReason::OutsideValidity);
     }

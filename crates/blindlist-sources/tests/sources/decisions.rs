@@ -155,3 +155,23 @@ fn allowlisted_url_and_published_exception_expire_unless_they_are_renewed() {
     publisher.advance_clock(DAY);
     assert_eq!((has_exceptions(), publisher.is_listed("w.example/")), ([false, false, true], true));
 }
+
+#[test]
+fn frozen_list_refuses_every_edit_also_after_a_failover_and_its_export_is_not_frozen() {
+    let mut publisher = Publisher::new();
+    publisher.update_feed("feed", "a.example\n");
+    let metadata = publisher.get_version().metadata;
+    assert!(blindlist_sources::remove_freeze(&metadata).unwrap().is_none());
+    publisher.editor.set_frozen(Default::default(), true).unwrap();
+    publisher.fail_over();
+    publisher.watcher.poll_directory();
+    publisher.update_feed("feed", "b.example\n");
+    assert!(publisher.allow_urls(&["a.example"]).unwrap_err().contains("frozen"));
+    assert!(publisher.get_fault(".").contains("frozen"));
+    publisher.expect_list("a.example\n");
+    let exported = blindlist_sources::remove_freeze(&publisher.get_version().metadata).unwrap().unwrap();
+    assert_eq!(exported.encode(), metadata.encode());
+    publisher.editor.set_frozen(Default::default(), false).unwrap();
+    publisher.watcher.poll_directory();
+    publisher.expect_list("b.example\n");
+}

@@ -56,7 +56,7 @@ fn whole_download_applies_at_once_and_the_next_request_is_conditional_and_waits_
 
     let body = format_hosts("b", 0..50) + "last.example";
     let chunked =
-        format!("HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n{:x}\r\n{body}\r\n0\r\n\r\n", body.len());
+        format!("HTTP/1.1 200 OK\r\nTransfer-Encoding: Chunked\r\n\r\n{:x}\r\n{body}\r\n0\r\n\r\n", body.len());
     assert_eq!(fixture.serve_response(&chunked).1, "ok");
     fixture.publisher.expect_list(body);
     assert!(!fixture.publisher.get_version().metadata.encode().windows(6).any(|window| window == b"secret"));
@@ -84,6 +84,28 @@ fn failed_partial_or_old_download_changes_nothing() {
         let (_, fault) = fixture.serve_response(&response);
         assert!(fault.contains(expected), "{response:.60}: {fault}");
         fixture.publisher.expect_list(&first);
+    }
+}
+
+#[test]
+fn response_of_http_1_0_is_not_whole_although_it_names_chunks() {
+    let fixture = Fixture::new("");
+    let response = "HTTP/1.0 200 OK\r\nTransfer-Encoding: chunked\r\n\r\na.example\nhttps://docs.example";
+    assert_ne!(fixture.serve_response(response).1, "ok");
+    assert!(!fixture.publisher.is_listed("docs.example/"));
+}
+
+#[test]
+fn first_download_from_another_url_applies_although_it_is_older() {
+    let fixture = Fixture::new("");
+    fixture.serve_response(&format_response("", &format_hosts("a", 0..50)));
+    let address = fixture.listener.local_addr().unwrap();
+    fixture.publisher.write_file("feeds.toml", format!("[feed]\nurl = \"http://{address}/other\"\n"));
+    for (day, prefix, expected) in [("Tue, 14", "b", "ok"), ("Mon, 13", "c", "outdated")] {
+        let headers = format!("Last-Modified: {day} Nov 2023 22:13:20 GMT\r\n");
+        let (_, fault) = fixture.serve_response(&format_response(&headers, &format_hosts(prefix, 0..50)));
+        assert!(fault.starts_with(expected), "{fault}");
+        fixture.publisher.expect_list(format_hosts("b", 0..50));
     }
 }
 

@@ -118,6 +118,8 @@ struct FeedModel {
     exceptions: Texts,
     /// The last imported contents, and the clock step at which they first were.
     imported: Option<((Texts, Texts), u64)>,
+    /// The clock step since which every file has lacked an entry or exception, or had it as a new unterminated line.
+    delayed: BTreeMap<String, u64>,
     last_entry: Option<String>,
     applied_count: usize,
     /// The latest day of any imported file, of a terminated one that was applied, and of one that has lost an entry.
@@ -135,6 +137,7 @@ impl FeedModel {
     }
 
     fn record_file(&mut self, file: &File, clock: u64, publisher: u64) -> u64 {
+        self.delayed.clear();
         self.imported.take_if(|(contents, _)| *contents != file.get_contents());
         (self.exists, self.importer, self.latest_day) = (true, Some(publisher), self.latest_day.max(file.day));
         self.imported.get_or_insert((file.get_contents(), clock)).1
@@ -142,6 +145,7 @@ impl FeedModel {
 
     fn import_file(&mut self, file: &File, is_inherited: bool, clock: u64, publisher: u64) {
         let (mut entries, exceptions) = file.get_contents();
+        let previous = self.delayed.clone();
         let missing_count = self.entries.difference(&entries).count() + self.exceptions.difference(&exceptions).count();
         let has_last_entry = self.last_entry.as_ref().is_some_and(|entry| entries.contains(entry));
         let is_complete = file.is_terminated && (has_last_entry || missing_count <= 5);
@@ -166,10 +170,17 @@ impl FeedModel {
             }
             return self.apply_file(file);
         }
-        entries.retain(|entry| file.is_terminated || Some(entry) != file.entries.last());
-        self.entries.extend(entries);
-        self.exceptions.extend(exceptions);
-        if self.entries == file.get_contents().0 && missing_count == 0 && !is_shrunk {
+        let last_line = file.entries.last().filter(|entry| !file.is_terminated && !self.entries.contains(*entry));
+        let changes = self.entries.difference(&entries).chain(self.exceptions.difference(&exceptions)).chain(last_line);
+        let changes = changes.filter(|_| !is_shrunk).map(|text| (text.clone(), *previous.get(text).unwrap_or(&clock)));
+        let due: BTreeMap<_, _>;
+        (due, self.delayed) = changes.partition(|(_, start)| clock >= start + 3);
+        entries.retain(|entry| Some(entry) != last_line || due.contains_key(entry));
+        for (known, stated) in [(&mut self.entries, entries), (&mut self.exceptions, exceptions)] {
+            known.retain(|text| !due.contains_key(text));
+            known.extend(stated);
+        }
+        if !is_shrunk && (self.delayed.is_empty() || !due.is_empty()) {
             self.applied_count = file.entries.len();
         }
     }
@@ -271,6 +282,7 @@ impl Model {
             Operation::AdvanceClock => {
                 self.clock += 1;
                 publisher.advance_clock(CLOCK_STEP);
+                self.poll_files();
             }
             Operation::Restart | Operation::FailOver => {
                 self.files.iter_mut().flatten().for_each(|(_, is_initial)| *is_initial = true);

@@ -1,7 +1,7 @@
 //! The watched directory under the guard.
 
 use std::io::Write;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use blindlist_sources::{EditContext, ManualMode, SizeOverrides};
 use flate2::write::GzEncoder;
@@ -95,20 +95,67 @@ fn removals_apply_at_once_only_from_a_complete_file_and_otherwise_after_the_dela
 }
 
 #[test]
-fn change_restarts_the_delay_and_a_fall_beyond_the_size_guard_outlasts_it() {
+fn return_of_an_entry_restarts_its_delay_and_a_fall_beyond_the_size_guard_outlasts_it() {
     let publisher = Publisher::new();
     publisher.write_file("feeds.toml", "[feed]\nremoval_delay = \"10m\"\n");
     publisher.update_feed("feed", format_hosts("a", 0..100));
-    for count in [90, 91, 92] {
-        assert_eq!(publisher.update_feed("feed", format_hosts("a", 0..count)), "incomplete");
-        publisher.advance_clock(Duration::from_mins(8));
-        publisher.expect_list(format_hosts("a", 0..100));
+    for (count, listed_count) in [(85, 100), (92, 100), (86, 100), (85, 92), (92, 92)] {
+        publisher.update_feed("feed", format_hosts("a", 0..count));
+        publisher.advance_clock(Duration::from_mins(3));
+        publisher.expect_list(format_hosts("a", 0..listed_count));
     }
-    publisher.advance_clock(Duration::from_mins(2));
     publisher.expect_list(format_hosts("a", 0..92));
     assert_eq!(publisher.update_feed("feed", format_hosts("a", 0..50) + "docs.example/"), "shrunk");
     publisher.advance_clock(Duration::from_hours(100));
     publisher.expect_list(format_hosts("a", 0..92));
+}
+
+#[test]
+fn file_without_a_final_newline_that_changes_at_every_poll_applies_each_change_after_the_delay() {
+    let format_rules = |indices: std::ops::Range<usize>| {
+        String::from_iter(format_hosts("a", indices).lines().map(|host| format!("||{host}^\n")))
+    };
+    // The second case loses a rule that has cancelled an entry, so its additions wait too.
+    for (cancellation, waits) in [("", false), ("||b.example^\n@@||b.example^\n", true)] {
+        let mut publisher = Publisher::new();
+        publisher.update_feed("feed", format!("@@||a-90.example/ok/\n{cancellation}{}", format_rules(0..100)));
+        for step in 1..=12 {
+            assert_eq!(publisher.update_feed("feed", format_rules(step..100 + step) + "||last.example^"), "truncated");
+            let (start, end) = (step.saturating_sub(4), if waits && step <= 4 { 100 } else { 100 + step });
+            assert_eq!(publisher.has_exception("a-90.example/ok/"), step <= 4, "step={step}");
+            assert_eq!(publisher.is_listed("last.example/"), step > 4, "step={step}");
+            for index in 0..120 {
+                let is_listed = publisher.is_listed(&format!("a-{index}.example/"));
+                assert_eq!(is_listed, (start..end).contains(&index), "step={step}, index={index}");
+            }
+            publisher.advance_clock(Duration::from_mins(15));
+            publisher.fail_over();
+        }
+    }
+}
+
+#[test]
+fn expired_indicators_leave_whatever_their_share_and_count_toward_no_guard() {
+    let format_bundle = |count, has_more_pages: bool, expiry_time: &str| {
+        let format_indicator = |index| {
+            let valid_until = if index < 30 { expiry_time } else { "2999-01-01T00:00:00Z" };
+            let pattern = format!("[domain-name:value = 'a-{index}.example']");
+            serde_json::json!({"type": "indicator", "id": format!("indicator--{index}"), "pattern": pattern, "valid_until": valid_until})
+        };
+        format!(r#"{{"more":{has_more_pages},"objects":{}}}"#, Value::from_iter((0..count).map(format_indicator)))
+    };
+    for (count, has_more_pages, expected) in [(50, false, "ok"), (50, true, "ok"), (35, false, "shrunk")] {
+        let publisher = Publisher::new();
+        let expiry_time = humantime::format_rfc3339(SystemTime::now() + Duration::from_hours(24)).to_string();
+        publisher.update_feed("feed", format_bundle(50, has_more_pages, &expiry_time));
+        publisher.expect_list(format_hosts("a", 0..50));
+        if count < 50 {
+            publisher.write_file("feed", format_bundle(count, has_more_pages, &expiry_time));
+        }
+        publisher.advance_clock(Duration::from_hours(25));
+        assert!(publisher.get_fault("feed").starts_with(expected), "{}", publisher.get_fault("feed"));
+        publisher.expect_list(format_hosts("a", 30..50));
+    }
 }
 
 #[test]

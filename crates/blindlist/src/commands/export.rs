@@ -14,7 +14,7 @@ use blindlist_deploy::{StoreDirectories, confirm_newest_version};
 use blindlist_protocol::{Operator, Trust};
 use blindlist_runtime::read_clock;
 use blindlist_server::verify_seed_file;
-use blindlist_sources::{Provenance, ProvenanceReader};
+use blindlist_sources::{Provenance, ProvenanceReader, remove_freeze};
 use blindlist_table::{Record, RecordKind, Table, ThreatType};
 use serde::{Deserialize, Serialize};
 
@@ -66,7 +66,7 @@ pub struct Arguments {
     /// Write a signed seed file, from which an empty store or publisher starts, instead of the records; - is stdout
     #[arg(long, value_name = "FILE")]
     seed_file: Option<PathBuf>,
-    /// Also write the state of the feeds and the allowlist to this file, for `init seed --feed-state`
+    /// Also write the state of the feeds and the allowlist to this file, for `init seed --feed-state`; needs `feeds freeze` or --version
     #[arg(long, value_name = "FILE", conflicts_with = "seed_file")]
     feed_state: Option<PathBuf>,
     /// Add each record's url, sources and first_listed; `publish` reads that output
@@ -117,7 +117,15 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
         None => {
             let contents = stores.read_contents(number)?;
             if let Some(path) = &arguments.feed_state {
-                write_feed_state(path, &contents).with_context(|| format!("cannot write {}", path.display()))?;
+                let unfrozen = remove_freeze(&contents.metadata)?;
+                ensure!(
+                    unfrozen.is_some() || arguments.version.is_some(),
+                    "the list still accepts changes, which this export would lack; run `feeds freeze` first, or pass \
+                     --version {} if no publisher can run",
+                    contents.version.id().number
+                );
+                write_feed_state(path, &contents.table, unfrozen.as_ref().unwrap_or(&contents.metadata))
+                    .with_context(|| format!("cannot write {}", path.display()))?;
             }
             print_records(
                 &contents.table,

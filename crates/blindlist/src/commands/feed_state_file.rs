@@ -9,8 +9,7 @@ use std::path::Path;
 use anyhow::{Context, Result, ensure};
 use blindlist_deploy::durable_file::{PUBLIC_MODE, replace_file};
 use blindlist_protocol::{Digest, encode};
-use blindlist_server::SavedContents;
-use blindlist_table::{Metadata, Record};
+use blindlist_table::{Metadata, Record, Table};
 
 const HEADER_PREFIX: &[u8] = b"blindlist feed state ";
 const DAMAGE_MESSAGE: &str = "it is truncated or corrupt";
@@ -31,13 +30,13 @@ impl RecordSummary {
 }
 
 /// Replaces nothing but an earlier feed state file.
-pub fn write_feed_state(path: &Path, contents: &SavedContents) -> Result<()> {
+pub fn write_feed_state(path: &Path, table: &Table, metadata: &Metadata) -> Result<()> {
     ensure!(
         !path.exists() || path.is_file() && fs::read(path)?.starts_with(HEADER_PREFIX),
         "it exists and is not a feed state file"
     );
-    let (mut summary, metadata) = (RecordSummary::default(), &contents.metadata);
-    contents.table.iter_records().for_each(|record| summary.add_record(&record));
+    let mut summary = RecordSummary::default();
+    table.iter_records().for_each(|record| summary.add_record(&record));
     let (record_count, digest) = (summary.record_count.to_le_bytes(), metadata.compute_digest());
     let bytes = [HEADER_PREFIX, b"2\n", &record_count, &summary.digest, &digest, &metadata.encode()].concat();
     Ok(replace_file(path, &bytes, PUBLIC_MODE)?)

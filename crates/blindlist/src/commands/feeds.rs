@@ -57,6 +57,14 @@ pub enum Command {
         #[command(flatten)]
         size: SizeArguments,
     },
+    /// Refuse every further change to the list, before `export --feed-state`
+    Freeze {
+        #[command(flatten)]
+        write: WriteArguments,
+        /// Accept changes again
+        #[arg(long)]
+        end: bool,
+    },
 }
 
 pub fn run(command: Command) -> Result<ExitCode> {
@@ -85,6 +93,11 @@ pub fn run(command: Command) -> Result<ExitCode> {
             "feeds accept-entry",
             vec![url.clone()],
             &publisher_api::Command::AcceptEntry { url, dry_run: write.dry_run },
+        ),
+        Command::Freeze { write, end } => write.run_command(
+            if end { "feeds freeze --end" } else { "feeds freeze" },
+            Vec::new(),
+            &publisher_api::Command::Freeze { is_frozen: !end, dry_run: write.dry_run },
         ),
         Command::Reset { write, size } => {
             let (dry_run, size_overrides) = (write.dry_run, size.get_overrides());

@@ -137,6 +137,9 @@ impl RequestHandler {
                 let overrides = select_overrides(accept_size == Some(true), size_overrides);
                 json!(self.watcher.reset_list(create_context(dry_run), overrides)?)
             }
+            Command::Freeze { is_frozen, dry_run } => {
+                json!(self.editor.set_frozen(create_context(dry_run), is_frozen)?)
+            }
             Command::Resize { max_records, dry_run } => {
                 let geometry = Geometry::new(max_records).map_err(|error| Failure::Refused(error.to_string()))?;
                 let mode = if dry_run { RequestMode::DryRun } else { RequestMode::Write };

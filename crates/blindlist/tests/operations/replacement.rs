@@ -40,8 +40,11 @@ fn new_deployment_serves_the_list_and_keeps_the_allowlist_and_the_old_one_confir
     rehearsal.run_script(&script).expect_exit_code(0);
     let expected = rehearsal.run_script(&format!("blindlist export {CONFIG}")).expect_exit_code(0).stdout;
     let run_script = |script: &str| rehearsal.run_script(&[get_commands("Replace the deployment"), script].concat());
-    run_script(&[SMALL_PLAN, get_commands("Create the sites"), get_commands("Import the list")].concat())
-        .expect_exit_code(0);
+    rehearsal.run_script(&format!("blindlist export {CONFIG} --feed-state state")).expect_error("run `feeds freeze`");
+    let import = get_commands("Import the list").replace("site=g1 stop_nodes publisher", "true");
+    run_script(&[SMALL_PLAN, get_commands("Create the sites"), &import].concat()).expect_exit_code(0);
+    rehearsal.run_script(&publish("after.example")).expect_error("frozen");
+    run_script("site=g1 stop_nodes publisher").expect_exit_code(0);
     rehearsal.run_script(&publish("after.example")).expect_exit_code(2);
 
     let restart_agent = "stop_node user/run/agent; for party in a b; do site=g1 stop_nodes $party; done; port=$PORT\n";
