@@ -40,6 +40,7 @@ fn largest_messages_fill_their_reserved_size() {
     assert_fills_reserved_size(FreshnessGrant {
         request,
         validities: vec![VersionValidity { version, validity_ms: u32::MAX }; MAX_LIVE_VERSIONS],
+        groups: GroupCounts { total_count: u32::MAX, responsive_count: u32::MAX },
     });
 }
 

@@ -46,7 +46,6 @@ impl ClientNode {
     /// Decides everything about the request of `tick` other than the rows inside its keys.
     pub(super) fn begin_tick(&mut self, now: Time, tick: u64) {
         let link_profile = self.shared.trust.link_profile();
-        let deadline = link_profile.deadline();
         let (tick_time, interval) = (self.schedule.get_deadline(tick), self.schedule.get_interval());
         if self.mode != Mode::Refused && now - self.last_tick_time > link_profile.get_lease_timeout()
             || now - tick_time > link_profile.get_lease_timeout()
@@ -61,11 +60,10 @@ impl ClientNode {
             self.links.iter_mut().for_each(OperatorLink::reconnect);
             return self.start_joining(now, JoinReason::Start);
         }
-        // With a long tick, one missed response is enough. With a short one, a frontend may pause briefly.
-        let silence_timeout = (2 * deadline).max(Duration::from_secs(1));
+        let intent = self.get_intent();
         for link in &mut self.links {
             link.extend_timeouts(pause);
-            link.check_members(now, silence_timeout, &mut *self.random);
+            link.check_members(now, intent, &mut *self.random);
         }
         self.update_version(now);
         if self.update_mode(now) {

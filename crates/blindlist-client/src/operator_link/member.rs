@@ -1,11 +1,10 @@
 //! The session with one frontend, and when that frontend counts as silent.
 //!
-//! A request times out after two deadlines, or after one if the tick is longer, and at least 1 s. A handshake or a
+//! A request times out after two deadlines, and at least 1 s. With a long tick it is overdue after one. A handshake or a
 //! cookie counts as an answer, for one lease timeout. The client keeps its rate, phase and ticket throughout.
 //!
 //! - After one timeout it probes, which keeps the session if only datagrams were lost. After the second it reconnects.
-//! - While its whole group is silent, one of its two requests goes to a random other group. It moves if only that one
-//!   answers.
+//! - Once its whole group is overdue, one of its two requests goes to another group, as a [trial](super::trial).
 //! - With a tick above the deadline, the first request that reaches a restarted frontend restores the session, and the
 //!   next is served.
 //! - If both operators see a new address, as after a change at a NAT, the client starts new links. So it does if
@@ -15,9 +14,12 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use blindlist_link::{ClientLink, Frames};
+use blindlist_protocol::LinkProfile;
 use blindlist_protocol::messages::client::{Admission, ResponseStatus, TagKey};
 use blindlist_protocol::messages::keys::KeyAnnouncement;
 use blindlist_runtime::{Now, Time};
+
+const MIN_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// A session whose delegation is not verified yet. Its requests and its time are limited, so that an impostor cannot hold the client.
 pub(super) struct ProvisionalSession {
@@ -35,6 +37,8 @@ pub(super) struct Member {
     first_reply_time: Option<Time>,
     /// Whether the link probes a session after one timeout, and has not been heard since.
     is_probing: bool,
+    /// Whether a request is overdue, and the frontend has not answered since.
+    pub is_overdue: bool,
     /// Whether the session was given up after a timeout, and the frontend has not answered since.
     pub is_silent: bool,
     /// The handshakes since the last status, or since the client began to send slots.
@@ -58,6 +62,7 @@ impl Member {
             unanswered_since: None,
             first_reply_time: None,
             is_probing: false,
+            is_overdue: false,
             is_silent: false,
             handshake_count: 0,
             has_sent_frames: false,
@@ -69,24 +74,34 @@ impl Member {
     }
 
     /// One timeout may be two lost datagrams, so the session stays for another one.
-    pub fn check_timeout(&mut self, now: Time, timeout: Duration) {
+    pub fn check_timeout(&mut self, now: Time, link_profile: &LinkProfile) {
+        let timeout = (2 * link_profile.deadline()).max(MIN_TIMEOUT);
+        // With a long tick, each response is due before the next request. With a short one, a frontend may pause briefly.
+        let due_time = if link_profile.has_long_tick() { link_profile.deadline().max(MIN_TIMEOUT) } else { timeout };
+        self.is_overdue |= self.unanswered_since.is_some_and(|since| now - since > due_time);
         if self.unanswered_since.take_if(|since| now - *since > timeout).is_none() {
             return;
         }
         (self.status, self.key_announcement) = (None, None);
-        self.is_probing = self.link.is_connected() && !self.is_probing;
-        self.is_silent |= !self.is_probing;
-        if self.is_probing {
+        if self.link.is_connected() && !self.is_probing {
+            self.is_probing = true;
             self.link.start_probing();
-        } else if self.link.is_connected() {
-            // An unfinished handshake continues, since a new hello would discard its cookie.
+        } else {
+            self.give_up_session();
+        }
+    }
+
+    pub fn give_up_session(&mut self) {
+        (self.status, self.key_announcement, self.is_probing, self.is_silent) = (None, None, false, true);
+        // An unfinished handshake continues, since a new hello would discard its cookie.
+        if self.link.is_connected() {
             self.link.reconnect();
         }
     }
 
     pub fn reset_timeouts(&mut self) {
         (self.unanswered_since, self.first_reply_time, self.is_probing, self.is_silent) = (None, None, false, false);
-        self.handshake_count = 0;
+        (self.is_overdue, self.handshake_count) = (false, 0);
     }
 
     pub fn is_serving(&self) -> bool {
@@ -120,10 +135,10 @@ impl Member {
             frames.is_some() && (self.status.is_some() || self.provisional.is_some())
         };
         if is_answer {
-            (self.unanswered_since, self.is_silent) = (None, false);
+            (self.unanswered_since, self.is_overdue, self.is_silent) = (None, false, false);
         } else if has_new_keys {
             // Every session gets both timeouts, so that the loss of its first request does not end it.
-            (self.unanswered_since, self.is_silent) = (None, true);
+            (self.unanswered_since, self.is_overdue, self.is_silent) = (None, true, true);
         }
         frames
     }

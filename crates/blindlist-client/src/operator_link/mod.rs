@@ -5,6 +5,7 @@
 mod member;
 mod outage;
 mod provisional;
+mod trial;
 
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -19,6 +20,7 @@ use blindlist_runtime::{Now, Random, Time, Transmit};
 
 use self::member::Member;
 use self::outage::OutageDetector;
+use self::trial::{HomeGroup, Trial};
 
 /// The most groups that a client asks before it takes the service to be full.
 const MAX_GROUP_ATTEMPTS: usize = 64;
@@ -28,15 +30,6 @@ const CONFLICT_TIMEOUT: Duration = Duration::from_millis(400);
 const MAX_HANDSHAKE_COUNT: u32 = 3;
 /// How long a refused client stays with a group to fetch its newer directory, which may list a group with room.
 const DIRECTORY_TIMEOUT: Duration = Duration::from_secs(5);
-
-/// A member of a silent group whose requests go to the corresponding member of another group instead.
-///
-/// The other member stays, so that a client keeps its group and its lease when the whole operator was down.
-#[derive(Clone, Copy)]
-struct Trial {
-    group_position: usize,
-    member_index: usize,
-}
 
 pub(crate) struct OperatorLink {
     trust: Arc<Trust>,
@@ -49,7 +42,8 @@ pub(crate) struct OperatorLink {
     /// The current group's position in the directory, or `None` if a new directory no longer lists it.
     group_position: Option<usize>,
     members: Vec<Member>,
-    trial: Option<Trial>,
+    trial: Option<Box<Trial>>,
+    home: Option<HomeGroup>,
     /// The ticket, and the sequence number of the first request that presents it.
     ticket: Option<(Ticket, u32)>,
     /// When to give up on a group that has a full member.
@@ -88,6 +82,7 @@ impl OperatorLink {
             group_position: None,
             members: Vec::new(),
             trial: None,
+            home: None,
             ticket: None,
             leave_time: None,
             has_left: false,
@@ -104,9 +99,9 @@ impl OperatorLink {
         self.members.iter().enumerate().map(|(index, member)| u8::from(member.is_serving()) << index).sum()
     }
 
-    /// Returns whether every member of the group has timed out.
+    /// Returns whether the client has given up its session with every member of the group that gets its requests.
     pub fn is_silent(&self) -> bool {
-        self.trial.is_some() || self.members.iter().all(|member| member.is_silent)
+        self.members.iter().enumerate().all(|(index, member)| member.is_silent || self.is_on_trial(index))
     }
 
     pub fn is_connected(&self) -> bool {
@@ -155,7 +150,10 @@ impl OperatorLink {
     pub fn apply_key_statement(&mut self, now: Now) -> bool {
         let digest = self.trust.get_key_digest(self.operator.into());
         let is_changed = std::mem::replace(&mut self.key_digest, digest) != digest;
-        self.members.iter_mut().filter(|_| is_changed).for_each(|member| member.authenticate_session(now, &self.trust));
+        if is_changed {
+            self.end_trial();
+            self.members.iter_mut().for_each(|member| member.authenticate_session(now, &self.trust));
+        }
         is_changed
     }
 
@@ -215,6 +213,7 @@ impl OperatorLink {
 
     /// Starts new sessions with the same group, after a time in which the client sent nothing.
     pub fn reconnect(&mut self) {
+        self.end_trial();
         self.full_group_count = 0;
         self.leave_time = None;
         self.outage.restart_timeout();
@@ -228,7 +227,7 @@ impl OperatorLink {
     /// Starts again in a random group, with nothing that ties the new sessions to the previous ones.
     pub fn restart(&mut self, directory: Arc<Directory>, route: u32, random: &mut dyn Random) {
         (self.directory, self.route, self.group_position, self.full_group_count) = (directory, route, None, 0);
-        self.outage = OutageDetector::new(self.trust.link_profile());
+        (self.outage, self.home) = (OutageDetector::new(self.trust.link_profile()), None);
         self.join_next_group(random);
     }
 
@@ -246,6 +245,9 @@ impl OperatorLink {
     /// Without a ticket each member grants its own lease, so the workers would scan each slot twice. After a long
     /// outage that would hold for all clients for a whole tick.
     pub fn has_slots(&self, now: Now, member_index: usize) -> bool {
+        if self.is_on_trial(member_index) {
+            return false;
+        }
         !self.trust.link_profile().has_long_tick()
             || self.get_serving_mask() != 0
             || self.ticket.is_some_and(|(ticket, _)| now.unix_seconds <= ticket.not_after)
@@ -262,12 +264,14 @@ impl OperatorLink {
         let member = &mut self.members[member_index];
         let sequence = status.acknowledged_sequence;
         // A status for a request that was never sent would stay the newest for ever.
-        if !is_sequence_after(next_sequence, sequence)
-            || self.trial.is_some_and(|trial| trial.member_index == member_index)
-        {
+        if !is_sequence_after(next_sequence, sequence) {
             return;
         }
         member.reset_timeouts();
+        if let Some(trial) = self.trial.as_mut().filter(|trial| trial.member_index == member_index) {
+            trial.status = Some(status);
+            return;
+        }
         if member.status.as_ref().is_some_and(|newest| is_sequence_after(newest.acknowledged_sequence, sequence)) {
             return;
         }
@@ -301,9 +305,9 @@ impl OperatorLink {
         }
     }
 
-    /// Reconnects to silent members and changes group if needed. `silence_timeout` is how long an answer may take.
-    pub fn check_members(&mut self, now: Time, silence_timeout: Duration, random: &mut dyn Random) {
-        self.members.iter_mut().for_each(|member| member.check_timeout(now, silence_timeout));
+    /// Reconnects to silent members and changes group if needed. Call it once before each request.
+    pub fn check_members(&mut self, now: Time, intent: Intent, random: &mut dyn Random) {
+        self.members.iter_mut().for_each(|member| member.check_timeout(now, self.trust.link_profile()));
         let statuses = self.members.iter().filter_map(|member| member.status.as_ref());
         self.is_group_failing |=
             self.directory.groups.len() > 1 && !self.has_left && self.outage.poll_departure(now, statuses, random);
@@ -313,10 +317,8 @@ impl OperatorLink {
             self.full_group_count =
                 if self.leave_time.is_some() && !is_group_silent { self.full_group_count + 1 } else { 0 };
             self.join_next_group(random);
-        } else if is_group_silent {
-            self.start_trial(random);
-        } else if let Some(trial) = self.trial {
-            self.check_trial(trial);
+        } else if self.update_trial(intent == Intent::Query, random) {
+            self.leave_time = None;
         } else if !self.members.iter().any(Member::is_full) {
             self.leave_time = None;
             if self.is_connected() {
@@ -337,6 +339,9 @@ impl OperatorLink {
     pub fn begin_request(&mut self, now: Time, sequence: u32, intent: Intent) {
         self.has_left =
             self.group_position.is_none() || self.is_group_failing || self.leave_time.is_some_and(|time| now >= time);
+        if self.has_left {
+            self.end_trial();
+        }
         if self.header.intent != Intent::Query {
             self.members.iter_mut().for_each(|member| member.handshake_count = 0);
         }
@@ -358,13 +363,12 @@ impl OperatorLink {
         output: &mut dyn Transmit,
         write_body: impl FnOnce(&mut FrameWriter<'_>),
     ) {
+        let is_own = !self.is_on_trial(member_index) && self.is_authenticated(member_index);
         let member = &mut self.members[member_index];
         member.unanswered_since.get_or_insert(now.time);
-        member.has_sent_frames = member.link.is_connected() && member.provisional.is_none();
-        let header = match member.provisional {
-            Some(_) => &RequestHeader { intent: Intent::Join, ticket: None, ..self.header },
-            None => &self.header,
-        };
+        member.has_sent_frames = member.link.is_connected() && is_own;
+        let header =
+            if is_own { &self.header } else { &RequestHeader { intent: Intent::Join, ticket: None, ..self.header } };
         member.link.send_tick(now, random, 0, output, |writer| {
             header.write_frame(writer);
             write_body(writer);
@@ -383,11 +387,6 @@ impl OperatorLink {
 
     pub fn iter_addresses(&self) -> impl Iterator<Item = SocketAddr> {
         self.members.iter().map(|member| member.link.get_address())
-    }
-
-    /// Returns the address of the group's frontend that a trial has displaced until it ends.
-    pub fn get_displaced_address(&self) -> Option<SocketAddr> {
-        Some(self.directory.groups[self.group_position?].frontends[self.trial?.member_index])
     }
 
     /// Keeps the last request to `address`, which had no usable transport, from counting as silence of that member.
@@ -416,34 +415,6 @@ impl OperatorLink {
         datagram: &'a mut [u8],
     ) -> Option<Frames<'a>> {
         self.members[member_index].open_datagram(now, self.trust.link_profile().get_lease_timeout(), source, datagram)
-    }
-
-    /// Starts a trial of a random other group. The members take turns, since either may be the one that returns.
-    fn start_trial(&mut self, random: &mut dyn Random) {
-        let member_index = self.trial.map_or_else(|| random.next_below(2) as usize, |trial| 1 - trial.member_index);
-        self.end_trial();
-        (self.full_group_count, self.leave_time) = (0, None);
-        let group_position = self.choose_next_group(random);
-        self.members[member_index] = self.create_member(&self.directory.groups[group_position], member_index);
-        self.trial = Some(Trial { group_position, member_index });
-    }
-
-    /// Stays in the group if it has answered, and otherwise moves once the other group has.
-    fn check_trial(&mut self, Trial { group_position, member_index }: Trial) {
-        if !self.members[1 - member_index].is_silent {
-            self.end_trial();
-        } else if self.members[member_index].link.is_connected() {
-            let member = self.members.swap_remove(member_index);
-            self.join_group(group_position);
-            self.members[member_index] = member;
-        }
-    }
-
-    fn end_trial(&mut self) {
-        if let Some((Trial { member_index, .. }, position)) = self.trial.take().zip(self.group_position) {
-            self.members[member_index] = self.create_member(&self.directory.groups[position], member_index);
-            self.members[member_index].is_silent = true;
-        }
     }
 
     fn join_next_group(&mut self, random: &mut dyn Random) {

@@ -1,10 +1,12 @@
 //! Frames between a store and the workers and frontends of its operator.
 
+use std::collections::BTreeMap;
+
 use blindlist_link::{FrameWriter, Shape};
 use serde::{Deserialize, Serialize};
 
 use super::{Message, ObjectName};
-use crate::{ConfigError, OperatorSettings, VersionId, VersionKey, encode};
+use crate::{ConfigError, LinkProfile, OperatorSettings, VersionId, VersionKey, encode};
 
 /// The versions that a worker should hold. Only a store that has caught up sends it.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -100,6 +102,26 @@ pub struct VersionValidity {
     pub validity_ms: u32,
 }
 
+/// The frontend groups of an operator, as one store sees them.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GroupCounts {
+    /// The groups of all cells.
+    pub total_count: u32,
+    /// Those with a member that the store has heard recently.
+    pub responsive_count: u32,
+}
+
+impl GroupCounts {
+    /// Counts the groups of `frontends`, which has the node index of each frontend and whether it is responsive.
+    pub fn count_groups(link_profile: &LinkProfile, frontends: impl Iterator<Item = (usize, bool)>) -> Self {
+        let mut groups = BTreeMap::<_, bool>::new();
+        for (node_index, is_responsive) in frontends {
+            *groups.entry(node_index / usize::from(link_profile.frontends_per_client)).or_default() |= is_responsive;
+        }
+        Self { total_count: groups.len() as u32, responsive_count: groups.into_values().map(u32::from).sum() }
+    }
+}
+
 /// A store's answer to the newest [`FreshnessRequest`]. Only a store that has caught up sends it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FreshnessGrant {
@@ -108,11 +130,13 @@ pub struct FreshnessGrant {
     /// At most [`MAX_LIVE_VERSIONS`](crate::MAX_LIVE_VERSIONS) versions, newest first, so that a frontend that serves
     /// fewer takes the newest.
     pub validities: Vec<VersionValidity>,
+    /// The frontend shares the leases of the groups that are missing.
+    pub groups: GroupCounts,
 }
 
 impl Message for FreshnessGrant {
     const KIND: u8 = 51;
-    const MAX_SIZE: usize = 397;
+    const MAX_SIZE: usize = 407;
 }
 
 /// What each control link carries in every control interval.

@@ -4,6 +4,7 @@
 //! both, and a presented ticket displaces a lease that was only offered. So both converge on the same assignment.
 
 use std::collections::BTreeSet;
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use blindlist_protocol::messages::client::{TagKey, Ticket};
@@ -56,6 +57,10 @@ pub(super) struct Grant {
 pub(super) struct LeaseTable {
     holders: Vec<Option<Holder>>,
     free_indices: BTreeSet<u32>,
+    /// `leases_per_group`.
+    pub own_count: usize,
+    /// A client without a ticket gets a lease only while fewer are taken, and only one with a lower index.
+    pub limit: usize,
     pub address_limit: AddressLimit,
     mac_key: [u8; 32],
     /// The second member offers the upper half of the free indices, so that the members rarely offer the same one.
@@ -67,18 +72,22 @@ pub(super) struct LeaseTable {
 }
 
 impl LeaseTable {
+    /// `lease_counts` runs from the group's own leases to the highest `limit`.
     pub fn new(
-        lease_count: u32,
+        lease_counts: RangeInclusive<usize>,
         ticket_key: &SecretKey,
         (group_index, member_index): (usize, usize),
         lease_timeout: Duration,
         random: Box<dyn Random>,
         now: Now,
     ) -> Self {
+        let (own_count, max_count) = lease_counts.into_inner();
         Self {
-            holders: vec![None; lease_count as usize],
-            free_indices: (0..lease_count).collect(),
-            address_limit: AddressLimit::new(lease_count as usize),
+            holders: vec![None; max_count],
+            free_indices: (0..max_count as u32).collect(),
+            own_count,
+            limit: own_count,
+            address_limit: AddressLimit::new(own_count),
             mac_key: blake3::derive_key("blindlist ticket v1", &encode(&(ticket_key, group_index))),
             offers_upper_half: member_index > 0,
             grace_end: now.time + lease_timeout,
@@ -87,8 +96,9 @@ impl LeaseTable {
         }
     }
 
+    /// Returns the leases that may be taken now. A lower `limit` ends none.
     pub fn get_capacity(&self) -> usize {
-        self.holders.len()
+        self.own_count.max(self.limit).max(self.count_leases())
     }
 
     pub fn count_leases(&self) -> usize {
@@ -138,7 +148,8 @@ impl LeaseTable {
                 displaced_session: displaced.map(|holder| holder.requester.session_index),
             };
         }
-        let lease_index = if current.is_none() && has_capacity { self.allocate_lease(requester) } else { current };
+        let can_allocate = current.is_none() && has_capacity && self.count_leases() < self.limit;
+        let lease_index = if can_allocate { self.allocate_lease(requester) } else { current };
         Grant { lease_index, displaced_session: None }
     }
 
@@ -190,7 +201,8 @@ impl LeaseTable {
 
     /// Offers a random free lease. If a client could predict it, that client could take it with an old ticket.
     pub fn allocate_lease(&mut self, requester: LeaseRequester) -> Option<u32> {
-        let (lowest_index, highest_index) = (*self.free_indices.first()?, *self.free_indices.last()?);
+        let highest_index = *self.free_indices.range(..self.limit as u32).next_back()?;
+        let lowest_index = *self.free_indices.first()?;
         let offset = self.random.next_below(u64::from(highest_index - lowest_index) / 2 + 1) as u32;
         let lease_index = *if self.offers_upper_half {
             self.free_indices.range(highest_index - offset..).next()
@@ -226,10 +238,10 @@ mod tests {
         Now { time: Time(seconds * 1_000_000_000), unix_seconds: 1000 + seconds }
     }
 
-    fn create_table(lease_count: u32, position: (usize, usize), start_seconds: u64) -> LeaseTable {
+    fn create_table(lease_count: usize, position: (usize, usize), start_seconds: u64) -> LeaseTable {
         let key = SecretKey::generate(&mut SeededRandom::new(1));
         let random = Box::new(SeededRandom::new(start_seconds + position.1 as u64));
-        LeaseTable::new(lease_count, &key, position, TIMEOUT, random, get_now(start_seconds))
+        LeaseTable::new(lease_count..=2 * lease_count, &key, position, TIMEOUT, random, get_now(start_seconds))
     }
 
     fn create_requester(session_index: u32) -> LeaseRequester {

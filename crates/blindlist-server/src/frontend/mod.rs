@@ -3,6 +3,7 @@
 mod address_limit;
 mod clients;
 mod directories;
+mod lease_limit;
 mod leases;
 mod margin;
 mod phases;
@@ -34,6 +35,7 @@ use zerocopy::FromBytes;
 use self::address_limit::ClientAddress;
 use self::clients::ClientSet;
 use self::directories::{Directories, load_directories};
+use self::lease_limit::LeaseLimit;
 use self::leases::LeaseTable;
 pub use self::margin::MarginHistogram;
 pub use self::report::{DirectorySummary, FrontendCounters, FrontendReport, RefusalCounters, ServedVersion};
@@ -62,6 +64,7 @@ pub struct Frontend {
     workers: Workers,
     directories: Directories,
     lease_capacity: u32,
+    lease_limit: LeaseLimit,
     reply_timeout: Duration,
     deadline_margin: MarginHistogram,
     /// The frontend's index within its group.
@@ -86,8 +89,9 @@ impl Frontend {
         let (node_index, member_count) = (config.node.index as usize, usize::from(link_profile.frontends_per_client));
         let (group_index, member_index) = (node_index / member_count, node_index % member_count);
         let lease_timeout = link_profile.get_lease_timeout();
+        let lease_limit = LeaseLimit::new(settings);
         let leases = LeaseTable::new(
-            settings.leases_per_group,
+            settings.leases_per_group as usize..=lease_limit.max_count,
             ticket_key,
             (group_index, member_index),
             lease_timeout,
@@ -96,7 +100,7 @@ impl Frontend {
         );
         let limits = ListenerLimits::new(
             settings.leases_per_group as usize,
-            SPARE_SESSION_COUNT,
+            lease_limit.max_count - settings.leases_per_group as usize + SPARE_SESSION_COUNT,
             link_profile.request_interval(),
         );
         let mut listener =
@@ -118,6 +122,7 @@ impl Frontend {
             workers,
             directories: load_directories(config, &trust, now)?,
             lease_capacity: settings.leases_per_group,
+            lease_limit,
             reply_timeout: settings.reply_timeout(),
             deadline_margin: MarginHistogram::default(),
             member_index,
@@ -223,6 +228,7 @@ impl Frontend {
                 let grant = FreshnessGrant::decode_frame(body)?;
                 if grant.request.incarnation == self.links.peers.local_incarnation() {
                     self.versions.handle_grant(now, store_index, &grant);
+                    self.lease_limit.handle_counts(now, store_index, grant.groups);
                 }
             }
             (Peer::Store(store_index), KeyFragmentHeader::KIND) => self.keys.handle_fragment(store_index, body)?,
@@ -278,6 +284,7 @@ impl Node for Frontend {
         self.pacer.send_due_datagrams(now.time, output);
         if self.links.control_schedule.poll_tick(now.time).is_some() {
             self.keys.begin_tick(now.time);
+            self.clients.set_lease_limit(self.lease_limit.get_limit());
             self.versions.advance_rollouts(now, &self.workers.health);
             let request = FreshnessRequest { incarnation: self.links.peers.local_incarnation(), send_time: now.time.0 };
             for store_index in 0..STORE_COUNT {

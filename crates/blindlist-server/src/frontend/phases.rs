@@ -65,7 +65,7 @@ pub(super) struct PhaseTable {
     reservation_counts: Vec<BTreeMap<AddressGroup, u32>>,
     /// A count-min sketch, indexed by [`get_placement_indices`], so that one hash collision limits no other address.
     recent_placements: Vec<RecentPlacements>,
-    phase_capacity: usize,
+    pub phase_capacity: usize,
     /// The most batches that a request can skip and still be answered within the deadline.
     max_wait_ticks: usize,
 }

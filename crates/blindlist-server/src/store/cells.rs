@@ -11,8 +11,8 @@ use blindlist_link::{
     compute_link_offset,
 };
 use blindlist_protocol::messages::control::{
-    ControlShapes, FreshnessGrant, FreshnessRequest, HighestVersion, SliceAssignment, VersionUse, VersionValidity,
-    WorkerStatus,
+    ControlShapes, FreshnessGrant, FreshnessRequest, GroupCounts, HighestVersion, SliceAssignment, VersionUse,
+    VersionValidity, WorkerStatus,
 };
 use blindlist_protocol::messages::{Message, ObjectName};
 use blindlist_protocol::{
@@ -57,6 +57,8 @@ pub(super) struct Cells {
     nodes_by_link: BTreeMap<usize, NodeId>,
     /// The oldest valid version that the clients of a responsive frontend use, as of the last tick.
     oldest_used_number: Option<u64>,
+    /// As of the last tick.
+    groups: GroupCounts,
 }
 
 impl Cells {
@@ -80,6 +82,7 @@ impl Cells {
             members: BTreeMap::new(),
             nodes_by_link: BTreeMap::new(),
             oldest_used_number: None,
+            groups: GroupCounts::default(),
         };
         cells.set_topology(topology, now.time);
         Ok(cells)
@@ -179,6 +182,9 @@ impl Cells {
         if self.schedule.poll_tick(now.time).is_some() {
             let frontends = self.iter_responsive(Role::Frontend, now);
             self.oldest_used_number = frontends.filter_map(|(_, member)| member.oldest_used_number).min();
+            let frontends = self.members.iter().filter(|(node, _)| node.role == Role::Frontend);
+            let frontends = frontends.map(|(node, member)| (node.index as usize, self.is_responsive(member, now)));
+            self.groups = GroupCounts::count_groups(keys.trust().link_profile(), frontends);
         }
         if now.time < self.timers.get_next_deadline() {
             return;
@@ -194,7 +200,8 @@ impl Cells {
                 match (node.role, member.request) {
                     (Role::Worker, _) => assignment.write_frame(writer),
                     (_, Some(request)) => {
-                        FreshnessGrant { request, validities: validities.clone() }.write_frame(writer)
+                        FreshnessGrant { request, validities: validities.clone(), groups: self.groups }
+                            .write_frame(writer)
                     }
                     (_, None) => false,
                 };
@@ -208,11 +215,12 @@ impl Cells {
         self.schedule.get_interval() * SILENCE_TICKS
     }
 
+    fn is_responsive(&self, member: &Member, now: Now) -> bool {
+        self.links.get_silence(member.link_index, now) < self.get_silence_timeout()
+    }
+
     fn iter_responsive(&self, role: Role, now: Now) -> impl Iterator<Item = (&NodeId, &Member)> {
-        let timeout = self.get_silence_timeout();
-        let members = self.members.iter();
-        members
-            .filter(move |(node, member)| node.role == role && self.links.get_silence(member.link_index, now) < timeout)
+        self.members.iter().filter(move |(node, member)| node.role == role && self.is_responsive(member, now))
     }
 
     /// Returns each member with the newest saved version that it knows of, or with `None` until it has sent that.

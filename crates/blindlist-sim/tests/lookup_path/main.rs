@@ -7,6 +7,7 @@ mod conflicting_versions;
 mod directories;
 mod downloads;
 mod failover;
+mod group_loss;
 mod known_issues;
 mod link_identity;
 mod located;

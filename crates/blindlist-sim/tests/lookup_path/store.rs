@@ -153,7 +153,7 @@ pub struct ScriptedStore {
     layout: TableLayout,
     settings: OperatorSettings,
     assignment: WorkerAssignment,
-    validity_ms: u32,
+    link_profile: LinkProfile,
     worker_count: usize,
     peers: Vec<Peer>,
 }
@@ -192,7 +192,7 @@ impl ScriptedStore {
             layout: trust.generation().get_initial_layout().unwrap(),
             settings: topology.settings.clone(),
             assignment: topology.settings.get_assignment(),
-            validity_ms: trust.link_profile().freshness_ms,
+            link_profile: trust.link_profile().clone(),
             worker_count,
             peers: peers.iter().map(|_| Peer::default()).collect(),
             links: PeerLinks::new(node.into(), identity, trust.get_prologue(), Arc::new(trust), random, 0, peers),
@@ -225,6 +225,9 @@ impl Node for ScriptedStore {
         let bases = history.versions.iter().rev().take_while(|version| version.id.number >= patch_floor);
         let patch_bases: Vec<_> =
             bases.take(SliceAssignment::MAX_PATCH_BASE_COUNT).map(|version| version.id.get_key()).collect();
+        let is_responsive = |index| self.links.get_silence(index, now) < 10 * self.settings.control_interval();
+        let frontends = (self.worker_count..self.peers.len()).map(is_responsive).enumerate();
+        let groups = GroupCounts::count_groups(&self.link_profile, frontends);
         for (index, peer) in self.peers.iter_mut().enumerate() {
             self.links.send_tick(now, index, output, |writer| {
                 if index < self.worker_count {
@@ -232,10 +235,11 @@ impl Node for ScriptedStore {
                     SliceAssignment { live, staged: None, patch_bases: patch_bases.clone(), slice_floor: 0 }
                         .write_frame(writer);
                 } else if let Some(request) = peer.freshness_request {
-                    let validities = live
-                        .iter()
-                        .map(|version| VersionValidity { version: version.id, validity_ms: self.validity_ms });
-                    FreshnessGrant { request, validities: validities.collect() }.write_frame(writer);
+                    let validities = live.iter().map(|version| VersionValidity {
+                        version: version.id,
+                        validity_ms: self.link_profile.freshness_ms,
+                    });
+                    FreshnessGrant { request, validities: validities.collect(), groups }.write_frame(writer);
                 }
                 peer.lane.write_chunks(writer, |name| {
                     if peer.object.as_ref().is_none_or(|(cached_name, _)| cached_name != name) {

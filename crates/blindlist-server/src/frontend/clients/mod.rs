@@ -58,6 +58,8 @@ pub(super) struct ClientSet {
     tagger: SlotTagger,
     timeout_ms: u16,
     slot_count: usize,
+    /// The slots of a batch while the group has only its own leases.
+    own_batch_slot_count: usize,
     batch_slot_count: usize,
     deadline: Duration,
     lease_timeout: Duration,
@@ -115,6 +117,7 @@ impl ClientSet {
             tagger,
             timeout_ms: settings.reply_timeout_ms.try_into().unwrap_or(u16::MAX),
             slot_count,
+            own_batch_slot_count: batch_slot_count,
             batch_slot_count,
             deadline: link_profile.deadline(),
             lease_timeout: link_profile.get_lease_timeout(),
@@ -132,6 +135,14 @@ impl ClientSet {
             batch_interval: settings.batch_interval(),
             recovery_end_tick: 0,
         }
+    }
+
+    /// Sets the limit of the leases, and gives the batches room for them.
+    pub fn set_lease_limit(&mut self, limit: usize) {
+        self.leases.limit = limit;
+        self.batch_slot_count =
+            (self.own_batch_slot_count * self.leases.get_capacity()).div_ceil(self.leases.own_count);
+        self.phases.phase_capacity = self.batch_slot_count / self.slot_count;
     }
 
     pub fn get_next_tick(&self) -> u64 {

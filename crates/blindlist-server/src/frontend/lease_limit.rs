@@ -1,0 +1,69 @@
+//! How many leases a group grants: its own, and its share of those of the groups that the stores do not hear.
+//!
+//! The operator then admits as many clients as with all groups, and only when a group is really missing. The links to the
+//! workers keep their size, and drop what exceeds it by priority, so that every client loses the same share.
+
+use std::time::Duration;
+
+use blindlist_protocol::messages::control::GroupCounts;
+use blindlist_protocol::{OperatorSettings, STORE_COUNT};
+use blindlist_runtime::Time;
+
+/// A group holds at most this many times `leases_per_group`. More would saturate the frontend's thread.
+const MAX_LEASE_FACTOR: usize = 2;
+/// A store's counts are ignored once another store's are this many control ticks newer.
+const MAX_AGE_TICKS: u32 = 10;
+
+pub(super) struct LeaseLimit {
+    own_count: usize,
+    /// The highest value of [`get_limit`](Self::get_limit).
+    pub max_count: usize,
+    max_age: Duration,
+    /// The newest counts of each store, and when they arrived.
+    reports: [Option<(Time, GroupCounts)>; STORE_COUNT],
+}
+
+impl LeaseLimit {
+    pub fn new(settings: &OperatorSettings) -> Self {
+        let own_count = settings.leases_per_group as usize;
+        // The links of a coded cell carry every slot of a batch, and can drop none.
+        let factor = if settings.get_assignment().is_pool() { MAX_LEASE_FACTOR } else { 1 };
+        let max_age = settings.control_interval() * MAX_AGE_TICKS;
+        Self { own_count, max_count: factor * own_count, max_age, reports: [None; STORE_COUNT] }
+    }
+
+    pub fn handle_counts(&mut self, now: Time, store_index: usize, counts: GroupCounts) {
+        self.reports[store_index] = Some((now, counts));
+        self.reports.iter_mut().for_each(|report| _ = report.take_if(|(time, _)| now - *time > self.max_age));
+    }
+
+    /// Follows the store that hears the most groups, since another may itself be cut off.
+    pub fn get_limit(&self) -> usize {
+        let limits = self.reports.iter().flatten().map(|(_, counts)| {
+            (self.own_count * counts.total_count as usize).div_ceil(counts.responsive_count.max(1) as usize)
+        });
+        limits.min().unwrap_or(0).clamp(self.own_count, self.max_count)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use blindlist_protocol::{DeploymentSpec, Profile};
+
+    use super::*;
+
+    #[test]
+    fn limit_follows_the_running_store_that_hears_the_most_groups() {
+        let mut settings = DeploymentSpec::new(Profile::Fleet, 1000).unwrap().settings;
+        settings.leases_per_group = 100;
+        let mut limit = LeaseLimit::new(&settings);
+        assert_eq!(limit.get_limit(), 100);
+        for (seconds, store_index, responsive_count, expected) in
+            [(0, 0, 4, 150), (0, 1, 6, 100), (2, 0, 4, 150), (2, 0, 1, 200), (2, 0, 0, 200), (2, 2, 5, 120)]
+        {
+            let counts = GroupCounts { total_count: 6, responsive_count };
+            limit.handle_counts(Time(0) + Duration::from_secs(seconds), store_index, counts);
+            assert_eq!(limit.get_limit(), expected, "seconds={seconds} store_index={store_index} {counts:?}");
+        }
+    }
+}
