@@ -5,7 +5,7 @@ use std::net::{IpAddr, Ipv6Addr, SocketAddr, ToSocketAddrs};
 use std::path::PathBuf;
 
 use blindlist_api::{ApiError, ProcessName};
-use blindlist_protocol::{Cell, DeploymentSpec, Endpoint, FrontendAddresses, NodeId, Operator, Party, Role, Topology};
+use blindlist_protocol::{Cell, Endpoint, FrontendAddresses, NodeId, Operator, Party, Role, Topology};
 use serde::{Deserialize, Serialize};
 
 use crate::config::NodeFile;
@@ -27,6 +27,8 @@ pub struct Placement {
 pub struct Host {
     /// The address at which other hosts reach this one. The default is the address that its name resolves to.
     pub address: Option<IpAddr>,
+    /// The failure domain: hosts with the same zone may all fail together. All hosts of a party have one, or none has.
+    pub zone: Option<String>,
     /// Replaces `address` as the address that sockets are bound to.
     pub bind_ip: Option<IpAddr>,
     /// Further [`Endpoint`]s of each frontend on the host. `{port}` stands for its public port and `{node}` for its name.
@@ -131,33 +133,6 @@ impl Placement {
     }
 }
 
-/// Fails if the loss of one host would stop the lookups of the operator of `nodes`.
-pub(crate) fn check_redundancy(nodes: &[(NodeId, &str)], spec: &DeploymentSpec) -> Result<(), ApiError> {
-    let mut sets = BTreeMap::<_, Vec<_>>::new();
-    for &(node, host) in nodes {
-        let (set_size, limit, description) = match node.role {
-            Role::Store => (usize::MAX, 1, "store of an operator"),
-            Role::Frontend => (spec.generation.frontends_per_client.into(), 1, "frontend of a group"),
-            Role::Worker if spec.settings.parity_shards > 0 => (
-                spec.settings.get_assignment().get_set_size(),
-                spec.settings.parity_shards,
-                "(parity_shards) of the workers of a pool or partition",
-            ),
-            Role::Worker | Role::Publisher => continue,
-        };
-        let members = sets.entry((node.role, node.index as usize / set_size, host)).or_default();
-        if members.len() == limit {
-            return Err(create_placement_error(format!(
-                "{} and {node} are {} on host {host}, whose loss would stop lookups; expected at most {limit} {description} on a host",
-                members.join(", "),
-                if limit == 1 { "both" } else { "all" },
-            )));
-        }
-        members.push(node.to_string());
-    }
-    Ok(())
-}
-
 /// Returns whether `pattern`, in the form of [`Host::processes`], selects `name`.
 pub fn matches_pattern(name: ProcessName, pattern: &str) -> bool {
     let text = name.to_string();
@@ -175,23 +150,6 @@ pub fn matches_pattern(name: ProcessName, pattern: &str) -> bool {
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    #[test]
-    fn redundant_nodes_may_not_share_a_host() {
-        let spec = DeploymentSpec::new(blindlist_protocol::Profile::Small, 1000).unwrap();
-        for (hosts, expected) in [
-            (["a-store-0 a-frontend-1 a-frontend-2", "a-store-1 a-frontend-0 a-frontend-3"], true),
-            (["a-worker-2 a-worker-3", "a-worker-0 a-worker-5"], true),
-            (["a-worker-3 a-worker-5", "a-store-0"], false),
-            (["a-store-0 a-store-2", "a-worker-0"], false),
-            (["a-frontend-2 a-frontend-3", "a-store-0"], false),
-        ] {
-            let parse_node = |name: &str| name.parse::<ProcessName>().unwrap().get_node().unwrap();
-            let nodes: Vec<_> =
-                hosts.iter().flat_map(|&host| host.split(' ').map(move |name| (parse_node(name), host))).collect();
-            assert_eq!(check_redundancy(&nodes, &spec).is_ok(), expected, "{hosts:?}");
-        }
-    }
 
     #[test]
     fn patterns_select_names_ranges_and_wildcards() {

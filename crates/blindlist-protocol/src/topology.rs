@@ -173,7 +173,7 @@ impl OperatorSettings {
         }
         check_range("link_room_percent", self.link_room_percent, 110..=400)?;
         check_range("row_ranges", self.row_ranges, 1..=64)?;
-        check_range("groups_per_cell", self.groups_per_cell, 1..=256)?;
+        check_range("groups_per_cell", self.groups_per_cell, 1..=1024)?;
         check_range("leases_per_group", self.leases_per_group, 1..=1 << 24)?;
         check_range("batch_interval_ms", self.batch_interval_ms, 1..=link_profile.request_interval_ms)?;
         check_range("reply_timeout_ms", self.reply_timeout_ms, 2 * self.batch_interval_ms..=link_profile.deadline_ms)?;

@@ -5,12 +5,37 @@ use blindlist_protocol::messages::batch::BatchLayout;
 use blindlist_protocol::{DeploymentSpec, Generation, LinkProfile, OperatorSettings};
 use blindlist_table::{SUBTABLE_COUNT, Stripe};
 
-/// CPU seconds per slot in one frontend, on a client link with one slot per request.
-const FRONTEND_SECONDS_PER_SLOT: f64 = 32e-6;
-/// CPU seconds on each end of a link between a frontend and a worker, for the room of one slot, used or not.
-const LINK_SECONDS_PER_SLOT: f64 = 1.28e-6;
-/// The bytes of keys and answer at which `LINK_SECONDS_PER_SLOT` was measured. A larger slot costs in proportion.
-const LINK_SLOT_SIZE: f64 = 640.0;
+/// The costs that depend on the stripe count.
+pub struct LayoutCosts {
+    /// CPU seconds per slot in one frontend, on a client link with one slot per request.
+    frontend_seconds_per_slot: f64,
+    /// CPU seconds on each end of a link between a frontend and a worker, for the room of one slot, used or not.
+    link_seconds_per_slot: f64,
+    /// The bytes of keys and answer at which `link_seconds_per_slot` was measured. A larger slot costs in proportion.
+    link_slot_size: f64,
+    /// The row bytes that a CPU scans in a second, relative to whole records. It converts `--scan-rate` to the other layout.
+    pub relative_scan_rate: f64,
+}
+
+const WHOLE_RECORD_COSTS: LayoutCosts = LayoutCosts {
+    frontend_seconds_per_slot: 32e-6,
+    link_seconds_per_slot: 1.28e-6,
+    link_slot_size: 640.0,
+    relative_scan_rate: 1.0,
+};
+
+const STRIPED_COSTS: LayoutCosts = LayoutCosts {
+    frontend_seconds_per_slot: 32e-6,
+    link_seconds_per_slot: 1.28e-6,
+    link_slot_size: 640.0,
+    relative_scan_rate: 0.8,
+};
+
+/// Returns the costs of the layout of `generation`.
+pub fn get_layout_costs(generation: &Generation) -> &'static LayoutCosts {
+    if generation.get_stripe_count() == 1 { &WHOLE_RECORD_COSTS } else { &STRIPED_COSTS }
+}
+
 /// CPU seconds in a store for each byte that it sends.
 pub const STORE_SECONDS_PER_BYTE: f64 = 2e-9;
 
@@ -21,7 +46,7 @@ pub const SATURATION_UTILIZATION: f64 = 0.93;
 /// The most of one CPU that the sending thread of a process is planned to use.
 pub const MAX_THREAD_LOAD: f64 = 0.6;
 
-/// A pool has one spare machine for every so many, rounded up.
+/// A pool has one spare machine for every so many, rounded up, or those of one zone if that is more.
 pub const MACHINES_PER_SPARE: usize = 16;
 /// The most machines of a pool.
 ///
@@ -62,7 +87,8 @@ impl CellLoad {
         Ok(Self {
             slots_per_second,
             scan_cpus: slots_per_second * get_scanned_bytes(generation, settings)? / scan_rate,
-            frontend_cpus: slots_per_second * member_count * FRONTEND_SECONDS_PER_SLOT + link_cpus,
+            frontend_cpus: slots_per_second * member_count * get_layout_costs(generation).frontend_seconds_per_slot
+                + link_cpus,
             worker_link_cpus: link_cpus,
         })
     }
@@ -84,12 +110,12 @@ pub fn get_cell_slot_rate(link_profile: &LinkProfile, settings: &OperatorSetting
 
 /// Returns the CPUs for one end of all links between the frontends and the workers of a cell.
 pub fn get_link_cpus(spec: &DeploymentSpec) -> Result<f64> {
-    let settings = &spec.settings;
+    let (settings, costs) = (&spec.settings, get_layout_costs(&spec.generation));
     let layout = create_batch_layout(spec)?;
     let link_count = settings.get_frontend_count(&spec.create_link_profile()) * settings.get_worker_count();
-    let size_factor = ((layout.keys_size + layout.answer_size) as f64 / LINK_SLOT_SIZE).max(1.0);
+    let size_factor = ((layout.keys_size + layout.answer_size) as f64 / costs.link_slot_size).max(1.0);
     let slots_per_second = (link_count * layout.slot_count) as f64 / settings.batch_interval().as_secs_f64();
-    Ok(slots_per_second * size_factor * LINK_SECONDS_PER_SLOT)
+    Ok(slots_per_second * size_factor * costs.link_seconds_per_slot)
 }
 
 /// Returns the sizes on a link between a frontend and a worker.

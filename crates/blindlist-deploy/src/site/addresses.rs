@@ -7,7 +7,7 @@ use blindlist_api::{ApiError, ProcessName};
 use blindlist_protocol::{DeploymentSpec, NodeId, Role, STORE_COUNT, SocketPurpose, Topology, create_topology};
 
 use super::SiteFile;
-use crate::placement::check_redundancy;
+use crate::redundancy::{check_hosts, check_zones};
 use crate::{Host, Placement};
 
 const PORTS_PER_NODE: usize = 2;
@@ -59,10 +59,12 @@ impl SitePlan {
         self.locations.iter().map(|(&node, location)| (node, location.host.as_str()))
     }
 
-    /// Fails if the loss of a machine would stop lookups, unless the party is a test on one loopback address.
+    /// Fails if the loss of a zone would stop the party, or that of a machine, unless it is a test on one loopback address.
     ///
     /// Reading a plan does not check that, so that such a site can still renew its keys.
     pub fn check_placement(&self) -> Result<(), ApiError> {
+        let zones = self.locations.keys().map(|&node| (node, self.get_host(node).zone.as_deref()));
+        check_zones(&Vec::from_iter(zones), &self.spec)?;
         // Two names of one address are one machine.
         let hosts: BTreeMap<_, _> =
             self.locations.values().map(|location| (location.ip, location.host.as_str())).collect();
@@ -70,7 +72,7 @@ impl SitePlan {
             return Ok(());
         }
         let nodes: Vec<_> = self.locations.iter().map(|(&node, location)| (node, hosts[&location.ip])).collect();
-        check_redundancy(&nodes, &self.spec)
+        check_hosts(&nodes, &self.spec)
     }
 
     /// Returns the management endpoint of one of the site's nodes.

@@ -83,7 +83,8 @@ impl SitePlan {
                 let host = placement.hosts.entry(format!("{host_name}-c{cell_index}")).or_default();
                 let index = usize::from(cell_index) * count + node.index as usize % count;
                 host.processes.push(NodeId { index: index as u32, ..node }.to_string());
-                host.worker_threads = self.get_host(node).worker_threads;
+                (host.worker_threads, host.zone) =
+                    (self.get_host(node).worker_threads, self.get_host(node).zone.clone());
             }
         }
         Ok(format_hosts(&pin_addresses(placement, address_file)?.hosts))

@@ -29,45 +29,66 @@ pub struct Hardware {
 pub struct CellDesign {
     spec: DeploymentSpec,
     machine_count: usize,
+    zone_count: usize,
 }
 
 impl CellDesign {
-    /// Returns the cells with `workers` that survive the loss of any machine, largest first.
+    /// Returns the cells with `workers` that survive the loss of any machine, or of one of several zones, largest first.
     ///
     /// A pool has one worker on each machine, with all its CPUs, since a second one would halve the batches.
-    pub fn list_designs(mut spec: DeploymentSpec, profile: Profile, workers: WorkerLayout) -> Result<Vec<Self>> {
+    pub fn list_designs(
+        mut spec: DeploymentSpec,
+        profile: Profile,
+        workers: WorkerLayout,
+        zone_count: usize,
+    ) -> Result<Vec<Self>> {
         ensure!(workers.parity_shards != Some(0), "--parity-shards is 0; a cell must survive the loss of a machine");
         spec.set_worker_layout(profile, workers)?;
         // Fails if an answer does not fit a datagram, which no number of cells changes.
         create_batch_layout(&spec)?;
         let assignment = spec.settings.get_assignment();
         let worker_count = assignment.get_worker_count();
-        if !assignment.is_pool() {
+        let count_lost = |set_size: usize| if zone_count > 1 { set_size.div_ceil(zone_count) } else { 1 };
+        let mut designs = Vec::new();
+        if assignment.is_pool() {
+            ensure!(worker_count >= STORE_COUNT, "--pool-workers is {worker_count}; expected at least {STORE_COUNT}");
+            let max_size = workers.pool_workers.unwrap_or(MAX_POOL_SIZE.max(worker_count));
+            for machine_count in (worker_count..=max_size).rev() {
+                let default_count = machine_count.div_ceil(MACHINES_PER_SPARE).max(count_lost(machine_count));
+                let (pool_workers, parity_shards) =
+                    (Some(machine_count), workers.parity_shards.or(Some(default_count)));
+                spec.set_worker_layout(profile, WorkerLayout { pool_workers, parity_shards, ..workers })?;
+                designs.push(Self { spec: spec.clone(), machine_count, zone_count });
+            }
+        } else {
             let set_size = assignment.get_set_size();
             let min_size = set_size.div_ceil(set_size - assignment.get_required_count()).max(STORE_COUNT);
             let sizes = (min_size..=worker_count).rev().filter(|&size| worker_count.is_multiple_of(size));
-            return Ok(sizes.map(|machine_count| Self { spec: spec.clone(), machine_count }).collect());
+            designs.extend(sizes.map(|machine_count| Self { spec: spec.clone(), machine_count, zone_count }));
         }
-        ensure!(worker_count >= STORE_COUNT, "--pool-workers is {worker_count}; expected at least {STORE_COUNT}");
-        let max_size = workers.pool_workers.unwrap_or(MAX_POOL_SIZE.max(worker_count));
-        let create_design = |machine_count: usize| {
-            let spare_count = workers.parity_shards.unwrap_or(machine_count.div_ceil(MACHINES_PER_SPARE));
-            let workers =
-                WorkerLayout { pool_workers: Some(machine_count), parity_shards: Some(spare_count), ..workers };
-            let mut spec = spec.clone();
-            spec.set_worker_layout(profile, workers)?;
-            Ok(Self { spec, machine_count })
-        };
-        (worker_count..=max_size).rev().map(create_design).collect()
+        designs.retain(|Self { spec, machine_count, .. }| {
+            machine_count.is_multiple_of(zone_count)
+                && spec.settings.parity_shards >= count_lost(spec.settings.get_assignment().get_set_size())
+        });
+        ensure!(
+            !designs.is_empty(),
+            "no cell with these workers survives the loss of one of --zones {zone_count}: the zones must divide its \
+             workers equally, and --parity-shards must cover one zone's part of a pool or partition"
+        );
+        Ok(designs)
     }
 }
 
 /// Identical cells, each on its own machines. Worker `i` of a cell is on its machine `i % machines_per_cell`.
+///
+/// Machine `i` is in zone `i % zone_count`, which divides `machines_per_cell`.
 pub struct Layout {
     pub spec: DeploymentSpec,
     pub client_count: u32,
     pub hardware: Hardware,
     pub machines_per_cell: usize,
+    /// 1 if the plan has no zones.
+    pub zone_count: usize,
     pub load: CellLoad,
     pub traffic: Traffic,
 }
@@ -95,7 +116,7 @@ impl Layout {
         let design = designs.iter().find(|design| machine_count.is_multiple_of(design.machine_count));
         let design = design.with_context(|| {
             let sizes: Vec<_> = designs.iter().map(|design| design.machine_count).collect();
-            format!("--machines {machine_count} is not a multiple of a cell that survives the loss of a machine: {sizes:?} machines")
+            format!("--machines {machine_count} is not a multiple of a cell that survives the loss of a machine or zone: {sizes:?} machines")
         })?;
         Self::new(design, machine_count / design.machine_count, client_count, hardware)
     }
@@ -119,8 +140,9 @@ impl Layout {
             let load = CellLoad::new(&spec, hardware.scan_rate)?;
             min_frontend_count = (load.frontend_cpus / MAX_THREAD_LOAD).ceil() as usize;
             if min_frontend_count <= group_count * member_count || group_count == max_group_count {
-                let (traffic, machines_per_cell) = (Traffic::new(&spec)?, design.machine_count);
-                return Ok(Self { spec, client_count, hardware, machines_per_cell, load, traffic });
+                let (traffic, machines_per_cell, zone_count) =
+                    (Traffic::new(&spec)?, design.machine_count, design.zone_count);
+                return Ok(Self { spec, client_count, hardware, machines_per_cell, zone_count, load, traffic });
             }
         }
     }
@@ -144,9 +166,18 @@ impl Layout {
     }
 
     /// Returns the share of the CPUs that is busy when every lease is taken and the spare machines are down.
+    ///
+    /// The other workers take over the scans of those machines. Their frontends' partners already serve the same clients.
     pub fn get_peak_utilization(&self) -> f64 {
         let machine_count = self.machines_per_cell - self.get_spare_machines_per_cell();
-        self.load.get_total_cpus() / (machine_count * self.hardware.cpu_count) as f64
+        let link_cpus = (self.load.get_total_cpus() - self.load.scan_cpus) / self.machines_per_cell as f64;
+        (self.load.scan_cpus / machine_count as f64 + link_cpus) / self.hardware.cpu_count as f64
+    }
+
+    /// Returns the slots per second that the machines carry at the planned utilization, without the spare ones.
+    pub fn get_max_slot_rate(&self) -> f64 {
+        self.spec.cell_count as f64 * self.load.slots_per_second * self.hardware.utilization
+            / self.get_peak_utilization()
     }
 
     pub fn is_sufficient(&self) -> bool {
@@ -186,13 +217,14 @@ impl Layout {
         })
     }
 
-    /// Returns the hosts `a-0`, `b-0` and so on, and `publisher`.
+    /// Returns the hosts `a-0`, `b-0` and so on, and `publisher` or `publisher-0` and so on.
     ///
-    /// The members of a group have consecutive indices, and so are on different machines.
+    /// The members of a group have consecutive indices, and so are on different machines and in different zones.
     pub fn create_placement(&self) -> Placement {
         let mut placement = Placement::default();
-        let mut assign_host = |host_name: String, node: NodeId| {
+        let mut assign_host = |host_name: String, machine_index: usize, node: NodeId| {
             let host: &mut Host = placement.hosts.entry(host_name).or_default();
+            host.zone = (self.zone_count > 1).then(|| format!("zone-{}", machine_index % self.zone_count));
             host.processes.push(node.to_string());
             if node.role == Role::Worker {
                 host.worker_threads = self.get_worker_threads().try_into().ok();
@@ -201,7 +233,11 @@ impl Layout {
         let digit_count = (self.get_machine_count() - 1).to_string().len();
         for operator in Operator::BOTH {
             let mut assign_machine = |machine_index: usize, role, index| {
-                assign_host(format!("{operator}-{machine_index:0digit_count$}"), NodeId::new(operator, role, index));
+                assign_host(
+                    format!("{operator}-{machine_index:0digit_count$}"),
+                    machine_index,
+                    NodeId::new(operator, role, index),
+                );
             };
             let roles = [
                 (Role::Worker, self.spec.settings.get_worker_count()),
@@ -217,15 +253,15 @@ impl Layout {
                 }
             }
             // Counted from the end, since the first machines of a cell get its frontends first.
+            let spacing = if self.zone_count > 1 { 1 } else { self.get_machine_count() / STORE_COUNT };
             for index in 0..STORE_COUNT {
-                assign_machine(
-                    self.get_machine_count() - 1 - index * (self.get_machine_count() / STORE_COUNT),
-                    Role::Store,
-                    index,
-                );
+                assign_machine(self.get_machine_count() - 1 - index * spacing, Role::Store, index);
             }
         }
-        assign_host("publisher".into(), NodeId::new_publisher(0));
+        for index in 0..self.spec.publisher_count {
+            let name = if self.spec.publisher_count == 1 { "publisher".into() } else { format!("publisher-{index}") };
+            assign_host(name, index, NodeId::new_publisher(index));
+        }
         placement
     }
 }
@@ -244,6 +280,8 @@ mod tests {
     use std::collections::BTreeMap;
 
     use blindlist_api::ProcessName;
+    use blindlist_deploy::site::{SiteFile, SitePlan};
+    use blindlist_protocol::Party;
     use blindlist_runtime::{Random, SeededRandom};
 
     use super::*;
@@ -251,7 +289,7 @@ mod tests {
     fn list_designs(profile: Profile, max_records: u64, workers: WorkerLayout) -> Vec<CellDesign> {
         let mut spec = DeploymentSpec::new(profile, max_records).unwrap();
         spec.settings.datagram_size = 9000;
-        CellDesign::list_designs(spec, profile, workers).unwrap()
+        CellDesign::list_designs(spec, profile, workers, 1).unwrap()
     }
 
     #[test]
@@ -278,7 +316,7 @@ mod tests {
             let group_count = settings.groups_per_cell * layout.spec.cell_count;
             assert!(group_count as u64 * u64::from(settings.leases_per_group) >= client_count.into());
             let placement = layout.create_placement();
-            assert_eq!(placement.hosts.len(), 2 * layout.get_machine_count() + 1);
+            assert_eq!(placement.hosts.len(), 2 * layout.get_machine_count() + layout.spec.publisher_count);
             for host in placement.hosts.values() {
                 let mut counts = BTreeMap::<_, usize>::new();
                 for node in host.processes.iter().map(|name| name.parse::<ProcessName>().unwrap().get_node().unwrap()) {
@@ -293,6 +331,32 @@ mod tests {
                     assert!(count <= if role == Role::Worker { settings.parity_shards } else { 1 }, "{host:?}");
                 }
             }
+        }
+    }
+
+    #[test]
+    fn every_layout_with_zones_passes_the_checks_of_init_and_serves_its_clients_without_any_zone() {
+        let mut random = SeededRandom::new(2);
+        for _ in 0..40 {
+            let (zone_count, client_count) =
+                (3 + random.next_below(3) as usize, 1 + random.next_below(40_000_000) as u32);
+            let spec =
+                DeploymentSpec { publisher_count: 3, ..DeploymentSpec::new(Profile::Fleet, 16_000_000).unwrap() };
+            let designs = CellDesign::list_designs(spec, Profile::Fleet, WorkerLayout::default(), zone_count).unwrap();
+            let hardware = Hardware { cpu_count: 64, scan_rate: 2e12, utilization: 0.85, send_rate: 1e9 };
+            let layout = Layout::choose(&designs, client_count, hardware, None).unwrap();
+            let mut placement = layout.create_placement();
+            for (index, host) in placement.hosts.values_mut().enumerate() {
+                host.address = Some((0x0a00_0001 + index as u32).to_be_bytes().into());
+            }
+            for party in Party::ALL {
+                let file = SiteFile::new(party, 1024, &layout.spec, placement.select_party(Some(party)).unwrap());
+                SitePlan::new(file, layout.spec.clone()).unwrap().check_placement().unwrap();
+            }
+            let hosts = placement.select_party(Some(Party::ALL[1])).unwrap().hosts;
+            let remaining_count = hosts.values().filter(|host| host.zone.as_deref() != Some("zone-0")).count();
+            let scan_cpus = layout.load.scan_cpus * layout.spec.cell_count as f64;
+            assert!(remaining_count < hosts.len() && scan_cpus <= 0.85 * 64.0 * remaining_count as f64);
         }
     }
 

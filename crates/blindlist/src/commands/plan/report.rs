@@ -10,12 +10,11 @@ use blindlist_server::list_slice_specs;
 use blindlist_table::RECORD_SIZE;
 use serde::Serialize;
 
+use super::comparison::{Comparison, LayoutSummary};
 use super::layout::Layout;
 use super::mirrors::MirrorLoad;
 use super::traffic::compute_byte_rate;
 use crate::cost_model::{RECOVERY_SOURCE_COUNT, SATURATION_UTILIZATION, WORKER_MEMORY_FACTOR, get_client_slot_rate};
-
-const SECONDS_PER_DAY: f64 = 86_400.0;
 
 /// A label and its text.
 type Row = (&'static str, String);
@@ -23,12 +22,13 @@ type Row = (&'static str, String);
 /// All figures are per operator. Rates include IPv4 and UDP headers.
 #[derive(Serialize)]
 pub struct Report {
-    pub is_sufficient: bool,
+    #[serde(flatten)]
+    pub summary: LayoutSummary,
     /// The limit that an insufficient layout exceeds.
     bottleneck: Option<String>,
     client_count: u32,
     slots_per_second: f64,
-    machine_count: usize,
+    zone_count: usize,
     machine_cpus: usize,
     machines_per_cell: usize,
     spare_machines_per_cell: usize,
@@ -38,8 +38,6 @@ pub struct Report {
     peak_utilization: f64,
     /// The share of the CPU time that is not the scan.
     overhead_share: f64,
-    /// What the machines carry at the planned utilization, without the spare ones.
-    max_slots_per_second: f64,
     max_clients_per_cpu: f64,
     /// The most that all machines carry with 99.9% of the slots on time.
     saturation_slots_per_second: f64,
@@ -52,43 +50,31 @@ pub struct Report {
     worker_memory_bytes: usize,
     worker_recovery_seconds: f64,
     store_recovery_seconds: f64,
-    /// On the links to both operators.
-    client_bytes_per_day: f64,
-    /// The longest wait of a single lookup for its decision, without loss or a queue.
-    decision_seconds: f64,
-    /// The same for a record with 200 bytes of detail, and if a new version then discards all its chunks but the last.
-    full_record_seconds: [f64; 2],
+    layouts: Comparison,
     mirrors: Option<MirrorLoad>,
     spec: DeploymentSpec,
     pub placement: Placement,
 }
 
 impl Report {
-    pub fn new(layout: &Layout, mirrors: Option<MirrorLoad>) -> Result<Self> {
+    pub fn new(
+        layout: &Layout,
+        summary: LayoutSummary,
+        layouts: Comparison,
+        mirrors: Option<MirrorLoad>,
+    ) -> Result<Self> {
         let DeploymentSpec { generation, settings, .. } = &layout.spec;
         let traffic = &layout.traffic;
         let slices = list_slice_specs(generation.get_initial_layout()?, settings, 0)?;
         let slice_size: usize = slices.iter().map(|slice| slice.encoded_size()).sum();
         let worker_lane = compute_byte_rate(settings.worker_lane_bytes, settings.control_interval_ms);
         let cpu_count = (layout.get_machine_count() * layout.hardware.cpu_count) as f64;
-        let max_slots_per_second =
-            layout.spec.cell_count as f64 * layout.load.slots_per_second * layout.hardware.utilization
-                / layout.get_peak_utilization();
         let slots_per_cpu_second = layout.load.slots_per_second / layout.load.get_total_cpus();
-        let link_profile = layout.spec.create_link_profile();
-        let compute_wait = |slot_count: u32| {
-            let request_count = slot_count.div_ceil(link_profile.slots_per_request.into());
-            f64::from(request_count * link_profile.request_interval_ms + link_profile.deadline_ms) / 1000.0
-        };
-        let stripe_count = u32::from(link_profile.stripe_count);
         Ok(Self {
-            decision_seconds: compute_wait(1),
-            full_record_seconds: [stripe_count, 2 * stripe_count - 1].map(compute_wait),
-            is_sufficient: layout.is_sufficient(),
             bottleneck: layout.find_bottleneck(),
             client_count: layout.client_count,
             slots_per_second: f64::from(layout.client_count) * get_client_slot_rate(&layout.spec.create_link_profile()),
-            machine_count: layout.get_machine_count(),
+            zone_count: layout.zone_count,
             machine_cpus: layout.hardware.cpu_count,
             machines_per_cell: layout.machines_per_cell,
             spare_machines_per_cell: layout.get_spare_machines_per_cell(),
@@ -96,8 +82,7 @@ impl Report {
             scan_terabytes_per_cpu_second: layout.hardware.scan_rate / 1e12,
             peak_utilization: layout.get_peak_utilization(),
             overhead_share: 1.0 - layout.load.scan_cpus / layout.load.get_total_cpus(),
-            max_slots_per_second,
-            max_clients_per_cpu: max_slots_per_second
+            max_clients_per_cpu: summary.max_slots_per_second
                 / get_client_slot_rate(&layout.spec.create_link_profile())
                 / cpu_count,
             saturation_slots_per_second: cpu_count * SATURATION_UTILIZATION * slots_per_cpu_second,
@@ -119,10 +104,8 @@ impl Report {
             store_recovery_seconds: generation.max_records as f64 * RECORD_SIZE as f64
                 / traffic.store_lane
                 / RECOVERY_SOURCE_COUNT,
-            client_bytes_per_day: 2.0
-                * f64::from(generation.frontends_per_client)
-                * (traffic.client_to_frontend + traffic.frontend_to_client)
-                * SECONDS_PER_DAY,
+            summary,
+            layouts,
             mirrors,
             spec: layout.spec.clone(),
             placement: layout.create_placement(),
@@ -130,16 +113,17 @@ impl Report {
     }
 
     fn describe_capacity(&self) -> [Row; 8] {
-        let Self { client_count, slots_per_second, machine_count, machine_cpus, .. } = self;
-        let Self { max_slots_per_second, max_clients_per_cpu, .. } = self;
+        let Self { client_count, slots_per_second, machine_cpus, max_clients_per_cpu, .. } = self;
+        let LayoutSummary { machine_count, max_slots_per_second, .. } = self.summary;
+        let zones = if self.zone_count > 1 { format!(" in {} zones", self.zone_count) } else { String::new() };
         let max_records = self.spec.generation.max_records;
         let verdict = self.bottleneck.as_ref().map_or("sufficient".into(), |cause| format!("NOT sufficient: {cause}"));
-        let [record_wait, restarted_wait] = self.full_record_seconds;
+        let [record_wait, restarted_wait] = self.summary.full_record_seconds;
         let threads = self.thread_loads.iter().map(|(role, load)| format!("{role} {:.0}%", 100.0 * load));
         let [peak, overhead] = [self.peak_utilization, self.overhead_share].map(|share| 100.0 * share);
         [
             ("load", format!("{client_count} clients, {slots_per_second:.0} slots/s, {max_records} records")),
-            ("machines per operator", format!("{machine_count} of {machine_cpus} CPUs: {verdict}")),
+            ("machines per operator", format!("{machine_count} of {machine_cpus} CPUs{zones}: {verdict}")),
             ("scan rate", format!("{:.2} TB/s per CPU", self.scan_terabytes_per_cpu_second)),
             (
                 "CPU use",
@@ -151,7 +135,7 @@ impl Report {
                 "longest wait",
                 format!(
                     "{:.1} s for a decision, {record_wait:.1} s for a full record, {restarted_wait:.1} s across a new version",
-                    self.decision_seconds
+                    self.summary.decision_seconds
                 ),
             ),
             ("saturation", format!("{:.0} slots/s on all machines", self.saturation_slots_per_second)),
@@ -189,7 +173,10 @@ impl Report {
         links.map(|(&link, rate)| (link, format!("{:.3} kB/s per link", rate / 1e3))).chain([
             ("one machine sends", format!("{machine_rate:.0} MB/s, and {store_rate:.0} MB/s more with a store")),
             ("transfer after a wipe", format!("worker {worker:.0} s, store at most {store:.0} s")),
-            ("one client", format!("{:.1} MB per day, without static downloads", self.client_bytes_per_day / 1e6)),
+            (
+                "one client",
+                format!("{:.1} MB per day, without static downloads", self.summary.client_bytes_per_day / 1e6),
+            ),
         ])
     }
 }
@@ -200,8 +187,12 @@ impl fmt::Display for Report {
         for (label, text) in rows.chain(self.mirrors.iter().flat_map(MirrorLoad::describe_load)) {
             writeln!(formatter, "{label:<24}{text}")?;
         }
+        write!(formatter, "\n{}", self.layouts)?;
         write!(formatter, "\nplacement of operator a; that of b is the same")?;
         let mut hosts = self.placement.hosts.iter().filter(|(name, _)| name.starts_with("a-"));
-        hosts.try_for_each(|(name, host)| write!(formatter, "\n{name:<8}{}", host.processes.join(" ")))
+        hosts.try_for_each(|(name, host)| {
+            let words = Vec::from_iter(host.zone.iter().chain(&host.processes).map(String::as_str));
+            write!(formatter, "\n{name:<8}{}", words.join(" "))
+        })
     }
 }
