@@ -10,6 +10,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+from dashboard import check_dashboard
 from scenarios import OTHER_FAULTS, SCENARIOS
 from testbed import Testbed, run_tool
 
@@ -47,6 +48,8 @@ def run_scenario(name: str, arguments: argparse.Namespace) -> bool:
     print(f"{name}: {result}; cause {delays}; impact {sorted({alert.name for alert in impacts})}", flush=True)
     if not has_passed:
         print(testbed.get_nodes()["agent"]["report"]["details"], flush=True)
+    if name == "Healthy":
+        check_dashboard(testbed)
     return has_passed
 
 

@@ -32,6 +32,11 @@ class Scenario:
     prepare: Callable[[Testbed], object] = lambda _: None
 
 
+def add_feed(_: Testbed) -> None:
+    Path("feed.txt").write_text("from-feed.example\n")
+    Path("feed.txt").rename("feeds/feed.txt")
+
+
 def update_and_restart(testbed: Testbed) -> None:
     testbed.run_command("rolling-restart")
     testbed.restart_canary()
@@ -232,7 +237,7 @@ ATTACK_ALERTS = {
 
 # The part of a name before the hyphen is the simulator's name of the fault.
 SCENARIOS = {
-    "Healthy": Scenario(update_and_restart, None, observed_minutes=6),
+    "Healthy": Scenario(update_and_restart, None, observed_minutes=6, prepare=add_feed),
     "Crash-worker": Scenario(partial(send_signal, WORKER, signal.SIGKILL), Alert("ProcessDown", WORKER)),
     "Crash-frontend": Scenario(partial(send_signal, FRONTEND, signal.SIGKILL), Alert("ProcessDown", FRONTEND)),
     "Crash-publisher": Scenario(partial(send_signal, PUBLISHER, signal.SIGKILL), Alert("ProcessDown", PUBLISHER), 20),

@@ -34,6 +34,12 @@ def scale_rules(text: str, speedup: int) -> str:
     return re.sub(r"\* 60\b", f"* 60 / {speedup}", text)
 
 
+def get_target_labels(node: dict[str, Any]) -> dict[str, str]:
+    """A server has the labels that `blindlist init` writes."""
+    server_labels = {"role": node["role"], "party": node["name"].split("-")[0], "generation": "1"}
+    return {"node": node["name"]} | (server_labels if node["role"] != "agent" else {})
+
+
 def run_tool(*command: str | Path, environment: dict[str, str] | None = None) -> str:
     result = subprocess.run(command, capture_output=True, text=True, env=os.environ | (environment or {}))
     assert result.returncode == 0, f"{command} ended with {result.returncode}: {result.stdout}{result.stderr}"
@@ -104,7 +110,7 @@ class Testbed:
         rules = RULES_PATH.read_text()
         Path("alerts.yml").write_text(scale_rules(rules, self.speedup) if self.speedup > 1 else rules)
         interval = f"{SCRAPE_INTERVAL_MS // self.speedup}ms"
-        targets = [{"targets": [node["management_address"]], "labels": {"node": node["name"]}} for node in nodes]
+        targets = [{"targets": [node["management_address"]], "labels": get_target_labels(node)} for node in nodes]
         config = {
             "global": {"scrape_interval": interval, "evaluation_interval": interval},
             "rule_files": ["alerts.yml"],

@@ -1,6 +1,7 @@
 # A fault fires one alert of kind "cause". Alerts of kind "impact" tell what follows from it.
 # The thresholds assume the default freshness_ms, publish_interval_ms and recovery targets, a job named blindlist, and a
 # scrape_interval of at most 30 s. A duration in seconds is written as MINUTES * 60, so that the tests can scale it.
+# The annotation runbook names a section of the manual, which the package installs in /usr/share/doc/blindlist.
 # The target label generation separates the nodes of two sites, which have the same names.
 groups:
   - name: blindlist
@@ -24,6 +25,7 @@ groups:
         for: 2m
         labels: {severity: warning, kind: cause}
         annotations:
+          runbook: docs/operations.md#replace-a-machine
           summary: The management endpoint of {{ or $labels.node $labels.instance }} does not respond.
       - record: blindlist:lost_versions
         # In the first two minutes of a process, the offset selects a sample of its predecessor.
@@ -37,11 +39,13 @@ groups:
           or blindlist_damaged_files_total > 0 and blindlist_uptime_seconds < 15 * 60
         labels: {severity: warning, kind: cause}
         annotations:
+          runbook: docs/versions.md#recovery
           summary: Files of {{ $labels.node }} were missing or corrupt, and are fetched again. Its log names them. Test the disk.
       - alert: BlindlistStoreLostVersions
         expr: max_over_time(blindlist:lost_versions[10m]) unless on (instance) ALERTS{alertname="BlindlistDamagedFiles"}
         labels: {severity: warning, kind: cause}
         annotations:
+          runbook: docs/versions.md#recovery
           summary: "{{ $labels.node }} has started from an empty or old disk. Stop no other store until it is ready."
       - alert: BlindlistProcessCrashed
         expr: >-
@@ -50,6 +54,7 @@ groups:
         for: 1m
         labels: {severity: warning, kind: cause}
         annotations:
+          runbook: docs/operations.md#replace-a-machine
           summary: "{{ $labels.node }} was killed, panicked or lost power, and has restarted. Read its log and the kernel's."
       - alert: BlindlistPublisherChanged
         expr: >-
@@ -57,12 +62,14 @@ groups:
           and on (generation) count by (generation) (max by (generation, node) (max_over_time(blindlist_ready{role="publisher"}[10m])) == 1) > 1
         labels: {severity: warning, kind: cause}
         annotations:
+          runbook: docs/operations.md#status
           summary: "{{ $labels.node }} has replaced another publisher. Check its feeds, and that the mirrors serve its files."
       - alert: BlindlistHistoryConflict
         expr: blindlist_history_conflict == 1
         for: 1m
         labels: {severity: critical, kind: cause}
         annotations:
+          runbook: docs/operations.md#restore
           summary: "{{ $labels.node }} knows of a saved version that its history lacks, and saves no other. See `status`, and declare a restore."
 
       # Machines
@@ -70,6 +77,7 @@ groups:
         expr: increase(blindlist_disk_errors_total[10m]) > 0
         labels: {severity: warning, kind: cause}
         annotations:
+          runbook: docs/operations.md#replace-a-machine
           summary: The disk of {{ $labels.node }} is full or fails.
       - alert: BlindlistMemoryFault
         expr: >-
@@ -77,18 +85,21 @@ groups:
           unless on (generation, node) max_over_time(ALERTS{alertname="BlindlistWorkerExcluded"}[1h])
         labels: {severity: warning, kind: cause}
         annotations:
+          runbook: docs/versions.md#memory-faults
           summary: The table in the memory of {{ $labels.node }} was corrupt, and has been loaded again. Test the memory.
       - alert: BlindlistClockWrong
         expr: abs(blindlist_clock_timestamp_seconds - timestamp(blindlist_clock_timestamp_seconds)) > 1 * 60
         for: 2m
         labels: {severity: warning, kind: cause}
         annotations:
+          runbook: docs/keys.md#rules
           summary: The wall clock of {{ $labels.node }} is off by {{ $value | humanizeDuration }}. It decides when keys expire.
       - alert: BlindlistTicksSkipped
         expr: rate(blindlist_skipped_ticks_total[2m]) > 0
         for: 5m
         labels: {severity: warning, kind: cause}
         annotations:
+          runbook: docs/metrics.md#links
           summary: The sending thread of {{ $labels.node }} runs late. Check its real-time priority and the CPU load.
       - record: blindlist:pausing
         # Such a process also scans late and overflows its sockets.
@@ -100,6 +111,7 @@ groups:
         for: 5m
         labels: {severity: warning, kind: cause}
         annotations:
+          runbook: docs/operations.md#add-a-cell
           summary: The scan of {{ $labels.node }} stalls or misses deadlines. Check the CPU load, or add workers.
       - alert: BlindlistStoreSlow
         expr: >-
@@ -108,11 +120,13 @@ groups:
         for: 5m
         labels: {severity: warning, kind: cause}
         annotations:
+          runbook: docs/versions.md#recovery
           summary: "{{ $labels.node }} does not apply the saved versions. Check its disk and the CPU load."
       - alert: BlindlistWorkerExcluded
         expr: max by (generation, node) (label_replace(max_over_time(blindlist_worker_excluded[10m]), "node", "$1", "worker", "(.+)")) > 0
         labels: {severity: critical, kind: cause}
         annotations:
+          runbook: docs/versions.md#memory-faults
           summary: "{{ $labels.node }} returned wrong data. Test its memory, erase its data directory and restart it."
 
       # Keys
@@ -121,22 +135,26 @@ groups:
         for: 5m
         labels: {severity: warning, kind: cause}
         annotations:
+          runbook: docs/keys.md#renew
           summary: "{{ $value }} delegations expire within 21 days. Renew them; `blindlist status` names the nodes."
       - alert: BlindlistDirectoryExpiring
         expr: count(blindlist_directory_expiry_timestamp_seconds - time() < 120 * 86400)
         labels: {severity: warning, kind: cause}
         annotations:
+          runbook: docs/keys.md#renew
           summary: The directory expires within 120 days. Sign the next one and ship a new client file.
       - alert: BlindlistKeyInvalid
         expr: blindlist_not_ready_cause{cause=~"key_revoked|delegation_expired|reload_required"}
         labels: {severity: critical, kind: cause}
         annotations:
+          runbook: docs/metrics.md#readiness
           summary: "{{ $labels.node }} has no valid key ({{ $labels.cause }}). Install a new delegation and reload it."
       - alert: BlindlistKeyRejected
         expr: count(rate(blindlist_link_events_total{event="unauthorized"}[2m]) > 0) unless on () ALERTS{alertname="BlindlistKeyInvalid"}
         for: 3m
         labels: {severity: critical, kind: cause}
         annotations:
+          runbook: docs/keys.md#rules
           summary: >-
             {{ $value }} nodes reject handshakes of a peer whose key is revoked, expired or foreign.
             {{ range query "blindlist:isolated" }}{{ .Labels.node }} has lost its links. {{ end }}
@@ -147,6 +165,7 @@ groups:
         for: 10m
         labels: {severity: critical, kind: cause}
         annotations:
+          runbook: docs/keys.md#distribution
           summary: "{{ $value }} nodes lack the newest key statement, and may accept a revoked key. Compare blindlist_key_statement_serial."
 
       # Networks
@@ -172,6 +191,7 @@ groups:
         for: 1m
         labels: {severity: warning, kind: cause}
         annotations:
+          runbook: docs/metrics.md#links
           summary: "{{ $labels.node }} hears no peer, or none hears it. Check its firewall. Another party's node may be down."
       - record: blindlist:partitioned_link
         expr: >-
@@ -182,6 +202,7 @@ groups:
         for: 2m
         labels: {severity: warning, kind: cause}
         annotations:
+          runbook: docs/metrics.md#links
           summary: >-
             {{ $value }} links deliver nothing, such as
             {{ range query "topk(3, blindlist:partitioned_link)" }}{{ .Labels.peer }} to {{ .Labels.node }}; {{ end }}check the firewalls.
@@ -195,6 +216,7 @@ groups:
         for: 5m
         labels: {severity: warning, kind: cause}
         annotations:
+          runbook: docs/metrics.md#links
           summary: "{{ $labels.node }} drops a flood of malformed, forged or duplicated datagrams. Filter it upstream."
       - alert: BlindlistSocketDrops
         expr: >-
@@ -203,6 +225,7 @@ groups:
         for: 5m
         labels: {severity: warning, kind: cause}
         annotations:
+          runbook: docs/metrics.md#links
           summary: The kernel drops datagrams. Check net.core.rmem_max, net.core.wmem_max, the routes and the CPU load.
       - record: blindlist:lossy_link
         expr: >-
@@ -213,6 +236,7 @@ groups:
         for: 5m
         labels: {severity: warning, kind: cause}
         annotations:
+          runbook: docs/metrics.md#links
           summary: >-
             {{ $value }} links lose over 1% of their datagrams, such as
             {{ range query "topk(3, blindlist:lossy_link)" }}{{ .Labels.peer }} to {{ .Labels.node }}; {{ end }}check the network.
@@ -223,27 +247,32 @@ groups:
         for: 5m
         labels: {severity: warning, kind: cause}
         annotations:
+          runbook: docs/operations.md#add-a-cell
           summary: "{{ $value }} frontends admit no more clients. Add a cell before all are full."
       - alert: BlindlistListNearlyFull
         expr: count(blindlist_list_records > 0.9 * blindlist_max_records)
         labels: {severity: warning, kind: cause}
         annotations:
+          runbook: docs/operations.md#resize-the-list
           summary: The list is near max_records. Resize the list.
       - alert: BlindlistFeedFault
         expr: blindlist_feed_fault == 1
         for: 6m
         labels: {severity: warning, kind: cause}
         annotations:
+          runbook: docs/feeds.md#watched-directory
           summary: The feed {{ $labels.feed }} differs from its file. Run `blindlist feeds status`.
       - alert: BlindlistFeedStale
         expr: blindlist_feed_age_seconds > 7 * 86400
         labels: {severity: warning, kind: cause}
         annotations:
+          runbook: docs/feeds.md#watched-directory
           summary: The feed {{ $labels.feed }} has had no new file for a week. Check its download and its source.
       - alert: BlindlistEntriesHeld
         expr: blindlist_held_entries > 0
         labels: {severity: warning, kind: cause}
         annotations:
+          runbook: docs/feeds.md#held-entries
           summary: A feed lists the whole of a popular site, or a parent of an allowlisted URL. Run `blindlist feeds status`.
 
       # Causes that only a canary sees
@@ -253,6 +282,7 @@ groups:
           or increase(blindlist_canary_unlisted_checks_total{result="wrong"}[10m]) > 0
         labels: {severity: critical, kind: cause}
         annotations:
+          runbook: docs/feeds.md#publish-and-roll-back
           summary: A canary URL has the wrong result. Answers are verified, so check the published list and roll it back.
       - alert: BlindlistVerificationFailed
         expr: >-
@@ -261,12 +291,14 @@ groups:
         for: 1m
         labels: {severity: critical, kind: cause}
         annotations:
+          runbook: docs/metrics.md#canary
           summary: An operator sent a share that does not match the signed list.
       - alert: BlindlistDownloadFailed
         expr: max without (fault) (blindlist_agent_download_fault{fault!="none"})
         for: 3m
         labels: {severity: critical, kind: cause}
         annotations:
+          runbook: docs/prefilter.md#hosting
           summary: No mirror delivers the current prefilter. The canary's /status has the download_fault or the source_fault.
       - record: blindlist:frontend_fault
         expr: group(blindlist:down{node=~".*-frontend-.*"} or blindlist_ready{role="frontend"} == 0)
@@ -283,6 +315,7 @@ groups:
         for: 5m
         labels: {severity: critical, kind: cause}
         annotations:
+          runbook: docs/metrics.md#canary
           summary: The operators offer the canary different versions or key statements, so one withholds or forges them.
       - alert: BlindlistResponsesLost
         expr: >-
@@ -293,6 +326,7 @@ groups:
         for: 3m
         labels: {severity: critical, kind: cause}
         annotations:
+          runbook: docs/metrics.md#canary
           summary: The scraped frontends are ready, but an operator or the canary's network drops or corrupts responses.
 
       # Impact
@@ -301,18 +335,21 @@ groups:
         for: 15m
         labels: {severity: warning, kind: impact}
         annotations:
+          runbook: docs/metrics.md#readiness
           summary: The process has not been ready for the recovery target of a store. `blindlist status` has the cause.
       - alert: BlindlistStoreNotVoting
         expr: blindlist_store_voter == 0
         for: 15m
         labels: {severity: warning, kind: impact}
         annotations:
+          runbook: docs/versions.md#recovery
           summary: The store has not heard both other stores, or the only publisher, since its start. New versions may stop.
       - alert: BlindlistStoreNeedsPeer
         expr: blindlist_awaited_store == 1
         for: 1m
         labels: {severity: critical, kind: impact}
         annotations:
+          runbook: docs/versions.md#limits
           summary: >-
             Lookups stop within 10 minutes. Run `systemctl start blindlist-g1@{{ $labels.store }}` (g1 is the site) on the
             host of that store. An empty data directory suffices.
@@ -321,17 +358,20 @@ groups:
         for: 15m
         labels: {severity: warning, kind: impact}
         annotations:
+          runbook: docs/versions.md#recovery
           summary: A download has lasted longer than the recovery target of a store. Start the node from a seed file.
       - alert: BlindlistNoSpareShard
         expr: blindlist_spare_shards < 1
         for: 3m
         labels: {severity: warning, kind: impact}
         annotations:
+          runbook: docs/operations.md#status
           summary: After one more slow or dead worker the cell cannot answer its full load. Restore the others, and stop none.
       - alert: BlindlistInconsistentShards
         expr: increase(blindlist_inconsistent_slots_total[10m]) > 0
         labels: {severity: critical, kind: impact}
         annotations:
+          runbook: docs/versions.md#memory-faults
           summary: A worker returned wrong data, with too few spare workers to name it.
       - record: blindlist:slots_total
         expr: blindlist_refused_slots_total + blindlist_answered_slots_total
@@ -343,6 +383,7 @@ groups:
         for: 3m
         labels: {severity: critical, kind: impact}
         annotations:
+          runbook: docs/metrics.md#readiness
           summary: The frontend refuses more than 0.1% of its slots. blindlist_slot_refusals_total has the reasons.
       - alert: BlindlistDeadlineMarginLow
         expr: >-
@@ -351,12 +392,14 @@ groups:
         for: 5m
         labels: {severity: warning, kind: impact}
         annotations:
+          runbook: docs/operations.md#add-a-cell
           summary: More than 1% of the slots become decodable in the last fifth of reply_timeout_ms, or never. Give the workers more CPU, or add a cell.
       - alert: BlindlistFreshnessLeaseLow
         expr: blindlist_freshness_lease_remaining_seconds < 7 * 60
         for: 1m
         labels: {severity: critical, kind: impact}
         annotations:
+          runbook: docs/versions.md#freshness
           summary: The frontend lacks a store quorum or the newest version, and refuses when its lease ends.
       - alert: BlindlistListOld
         # One alert for all nodes, since a dead publisher affects every store and frontend.
@@ -364,6 +407,7 @@ groups:
         for: 1m
         labels: {severity: critical, kind: impact}
         annotations:
+          runbook: docs/operations.md#status
           summary: No new version has reached {{ $value }} of the nodes for three publication intervals. Run `blindlist status`.
       - alert: BlindlistCanaryNoAnswer
         expr: >-
@@ -373,4 +417,5 @@ groups:
         for: 1m
         labels: {severity: critical, kind: impact}
         annotations:
+          runbook: docs/metrics.md#canary
           summary: The canary has answered no listed URL, or no unlisted one, for five minutes.

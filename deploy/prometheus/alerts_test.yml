@@ -15,9 +15,9 @@ tests:
         eval_time: 30m
         exp_alerts:
           - exp_labels: {job: blindlist, instance: stopped, node: a-store-1, severity: warning, kind: cause}
-            exp_annotations: {summary: The management endpoint of a-store-1 does not respond.}
+            exp_annotations: {runbook: "docs/operations.md#replace-a-machine", summary: The management endpoint of a-store-1 does not respond.}
           - exp_labels: {job: blindlist, instance: failing, severity: warning, kind: cause}
-            exp_annotations: {summary: The management endpoint of failing does not respond.}
+            exp_annotations: {runbook: "docs/operations.md#replace-a-machine", summary: The management endpoint of failing does not respond.}
   - interval: 1m
     input_series:
       - {series: 'blindlist_ready{instance="healthy"}', values: 1x20 0x10}
@@ -102,6 +102,7 @@ tests:
         exp_alerts:
           - exp_labels: {severity: critical, kind: impact}
             exp_annotations:
+              runbook: docs/operations.md#status
               summary: No new version has reached 2 of the nodes for three publication intervals. Run `blindlist status`.
   - interval: 1m
     input_series:
@@ -209,6 +210,7 @@ tests:
         exp_alerts:
           - exp_labels: {feed: failing.txt, severity: warning, kind: cause}
             exp_annotations:
+              runbook: docs/feeds.md#watched-directory
               summary: The feed failing.txt differs from its file. Run `blindlist feeds status`.
   - interval: 1m
     input_series:
@@ -220,6 +222,7 @@ tests:
         exp_alerts:
           - exp_labels: {feed: dead.txt, severity: warning, kind: cause}
             exp_annotations:
+              runbook: docs/feeds.md#watched-directory
               summary: The feed dead.txt has had no new file for a week. Check its download and its source.
   - interval: 1m
     input_series:
