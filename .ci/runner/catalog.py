@@ -18,7 +18,7 @@ CONFIG = tomllib.loads((REPOSITORY / ".ci" / "jobs.toml").read_text())
 CARGO_TEST = ["cargo", "test", "--locked", "--workspace", "--no-fail-fast"]
 CLUSTER_TEST_DIRECTORY = REPOSITORY / "crates" / "blindlist" / "tests"
 # This keeps some idle time for the builds that other jobs wait for.
-BACKGROUND_RESERVED_SHARE = 1 / 2
+BACKGROUND_RESERVED_SHARE = 1 / 4
 SCENARIO_LIBRARY_NAMES = {"common", "history_check", "history_rules"}
 
 

@@ -23,11 +23,11 @@ class Scheduler:
         self.reservations: dict[Job, list[int]] = {}
 
     def assign_cpus(self, ready_jobs: list[Job]) -> Iterator[tuple[Job, list[int]]]:
-        """Reserves CPUs for those of `ready_jobs` that fit, widest and longest first, and yields each with its CPUs."""
+        """Reserves CPUs for those of `ready_jobs` that fit, longest first, and yields each with its CPUs."""
         is_exclusive_job_ready = any(job.cpu_class is CpuClass.EXCLUSIVE for job in ready_jobs)
         # The first job of each class that does not fit keeps later jobs off its groups, so that it cannot starve.
         draining_groups: dict[CpuClass, list[int]] = {}
-        for job in sorted(ready_jobs, key=lambda job: (-job.cpu_count, -job.estimated_seconds)):
+        for job in sorted(ready_jobs, key=lambda job: -job.estimated_seconds):
             if job.cpu_class is CpuClass.SETUP:
                 self.reservations[job] = []
                 yield job, self.get_cpus(job)
