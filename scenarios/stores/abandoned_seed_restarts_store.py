@@ -32,7 +32,7 @@ def run_scenario(root: Path) -> str | None:
     cluster.start_nodes(other_names)
     cluster.wait_until_ready()
     cluster.start_node(FAILED_NAME)
-    version = cluster.get_version("publisher-0")
+    version = max(map(cluster.get_version, other_names))
     is_ready = wait_until(lambda: cluster.is_ready(FAILED_NAME) and cluster.get_version(FAILED_NAME) >= version, 20)
     log_message(f"files={[path.name for path in cluster.get_data_directory(FAILED_NAME).iterdir()]}")
     return None if is_ready else f"{FAILED_NAME} has not reached version {version}"

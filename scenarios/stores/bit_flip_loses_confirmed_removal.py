@@ -71,7 +71,8 @@ def check_removal(root):
     wait_until(lambda: cluster.check_hosts(HOST)[0]["status"] == "listed", 30, f"{HOST} is not listed")
     # After a start, the periodic verification begins with the first part, and rarely reaches the record within seconds.
     restart_publisher()
-    cell_count = flip_record_bit(cluster.processes["publisher-0"].pid)
+    with cluster.pause_node("publisher-0"):
+        cell_count = flip_record_bit(cluster.processes["publisher-0"].pid)
     if not cell_count:
         raise HarnessError("the record is not in the memory of publisher-0")
     write_list(list_path, False)

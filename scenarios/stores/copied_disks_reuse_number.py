@@ -23,7 +23,8 @@ def run_scenario(root: Path) -> str | None:
     cluster.start_with_list()
     time.sleep(1)
     for name in REPLICAS:
-        shutil.copytree(cluster.get_data_directory(name), root / "copies" / name)
+        with cluster.pause_node(name):
+            shutil.copytree(cluster.get_data_directory(name), root / "copies" / name)
 
     def stop_replicas() -> None:
         for name in REPLICAS:

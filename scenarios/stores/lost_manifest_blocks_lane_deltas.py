@@ -37,9 +37,9 @@ def run_scenario(root: Path) -> str | None:
     subprocess.run(["nft", "flush", "ruleset"], check=True)
     cluster.start_nodes(REPLICAS)
     cluster.wait_until_ready()
-    first_version = cluster.get_version("publisher-0")
+    first_version = cluster.wait_for_common_version()
     wait_until(
-        lambda: cluster.get_status("agent")["details"]["filter_version"] == first_version,
+        lambda: (cluster.get_status("agent")["details"]["filter_version"] or 0) >= first_version,
         30,
         "the agent has not followed the restore",
     )

@@ -22,7 +22,8 @@ def run_scenario(root: Path) -> str | None:
     cluster.publish_update({"copied.example": "copied"})
     time.sleep(1)
     for name in STORES:
-        shutil.copytree(cluster.get_data_directory(name), root / "copies" / name)
+        with cluster.pause_node(name):
+            shutil.copytree(cluster.get_data_directory(name), root / "copies" / name)
     cluster.publish_update({"second.example": "second"})
     if not IS_CONTROL:
         for name in REPLICAS:

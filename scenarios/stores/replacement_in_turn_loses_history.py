@@ -4,6 +4,7 @@ Both operators do this independently. With --control they also wait for `is_hist
 """
 
 import os
+import select
 import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -27,9 +28,9 @@ def replace_disks(cluster, operator):
         if verdict.returncode != 0:
             log_message(f"{name}: the replacement ends; {verdict.stdout}{verdict.stderr}")
             return
-        os.kill(cluster.get_status(name)["pid"], signal.SIGTERM)
-        wait_until(lambda: not cluster.get_status(name), 10, f"{name} does not stop")
-        time.sleep(0.2)
+        process = os.pidfd_open(cluster.get_status(name)["pid"])
+        signal.pidfd_send_signal(process, signal.SIGTERM)
+        wait_until(lambda: select.select([process], [], [], 0)[0], 10, f"{name} does not stop")
         cluster.erase_data(name)
         run_checked("cluster", "start", "--dir", cluster.directory, name)
         wait_until(lambda: cluster.is_ready(name), 60, f"{name} is not ready")

@@ -112,8 +112,8 @@ fn request_that_precedes_a_revocation_gets_no_delegation_although_the_revoking_s
 fn revocation_covers_an_expired_key_and_blocks_its_renewal() {
     let rehearsal = Rehearsal::configure("");
     let script =
-        "blindlist init delegate --dir a/g1 --root-key a/offline/root.toml --not-after $(($(date +%s) + 2)) a-store-1
-                  sleep 3";
+        "blindlist init delegate --dir a/g1 --root-key a/offline/root.toml --not-after $(($(date +%s) + 6)) a-store-1
+                  sleep 7";
     rehearsal.run_script(script).expect_exit_code(0);
     revoke_keys(&rehearsal, "a-store-1");
     rehearsal.run_script(&format!("{REMOVE_SIGNER_STATE}; {SIGN}")).expect_error("a-store-1: its key is revoked");
