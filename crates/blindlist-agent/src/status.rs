@@ -21,6 +21,7 @@ pub fn create_report(checker: &Checker, canary: Option<&Canary>) -> (Health, Age
         download_fault: status.download_fault,
         storage_fault: status.storage_fault,
         is_connected: status.is_connected,
+        link_profile_serial: status.link_profile_serial,
         stream_count: status.stream_count,
         queue_capacity: status.queue_capacity,
         operator_versions: status.operator_versions,

@@ -13,6 +13,7 @@ pub struct AgentReport {
     pub download_fault: Option<DownloadFault>,
     pub storage_fault: Option<StorageFault>,
     pub is_connected: bool,
+    pub link_profile_serial: u32,
     pub stream_count: usize,
     pub queue_capacity: usize,
     pub operator_versions: [Option<u64>; 2],

@@ -118,8 +118,9 @@ pub enum Command {
     },
     /// Starts or ends the refusal of every change to the list.
     Freeze { is_frozen: bool, dry_run: bool },
-    /// Saves the same list in a table for `max_records`. Completes with the number of that version.
-    Resize { max_records: u64, dry_run: bool },
+    /// Saves the same list in a table with the stripes of the link profiles, and for `max_records` if that is given.
+    /// Completes with the number of that version.
+    Resize { max_records: Option<u64>, dry_run: bool },
     /// Completes with a [`TableSize`].
     GetTableSize,
     /// Completes with the allowlisted expressions.
@@ -164,6 +165,8 @@ pub struct TableSize {
     pub max_records: u64,
     /// The records in the table.
     pub record_count: u64,
+    /// 1, 4, or 5 while the workers hold whole records and four stripes.
+    pub stripe_count: u8,
 }
 
 /// A whole request.

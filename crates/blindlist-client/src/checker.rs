@@ -61,8 +61,8 @@ impl Checker {
             CheckTarget { url: None, defect } => defect.map(Refusal::InvalidUrl),
             _ => None,
         };
-        let mut check = Check::new(check_id, caller, target, now.time + shared.timeout, events.clone());
-        (check.mode, check.input_refusal) = (mode, refusal);
+        let mut check = Check::new(check_id, caller, target, now.time + shared.get_timeout(), events.clone());
+        (check.mode, check.input_refusal, check.start_time) = (mode, refusal, now.time);
         shared.start_check(now, check);
     }
 
@@ -90,9 +90,9 @@ impl Checker {
         self.get_shared().trust.generation().clone()
     }
 
-    /// Returns the sizes and times of the client's links.
+    /// Returns the sizes and times of the client's links. They change when the operators move to another link profile.
     pub fn get_link_profile(&self) -> LinkProfile {
-        self.get_shared().trust.link_profile().clone()
+        lock(&self.get_shared().state).link_profile.clone()
     }
 
     /// Returns the version of the prefilter that checks meet, also while the links do not follow it and no status names it.
@@ -140,7 +140,7 @@ impl Checker {
 
     /// Returns how long a check may take before it is refused.
     pub fn get_check_timeout(&self) -> Duration {
-        self.get_shared().timeout
+        self.get_shared().get_timeout()
     }
 
     /// Installs the result of [`FilterLoader::fetch_filter`](crate::FilterLoader::fetch_filter). Clients that install

@@ -39,6 +39,7 @@ mod node;
 mod operator_link;
 mod options;
 mod prefilter;
+mod profiles;
 mod protection;
 mod queue;
 mod result;

@@ -122,6 +122,15 @@ impl ProtectionMonitor {
         }
     }
 
+    /// Takes the limits of another profile of the same deployment.
+    pub fn set_link_profile(&mut self, link_profile: &LinkProfile, queue_capacity: usize) {
+        Self {
+            has_slots_for_any_url: self.has_slots_for_any_url,
+            max_failed_slot_count: self.max_failed_slot_count,
+            ..
+        } = Self::new(link_profile, queue_capacity);
+    }
+
     /// Records why the links can answer no lookup. Call [`report_change`](Self::report_change) afterwards.
     pub fn set_link_state(&mut self, cause: Option<ProtectionCause>, counters: SlotCounters) {
         let count_verified = |counters: SlotCounters| counters.on_time + counters.late;

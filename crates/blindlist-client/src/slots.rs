@@ -15,7 +15,7 @@ use blindlist_link::FrameWriter;
 use blindlist_protocol::messages::client::{ClientLayout, SlotHeader};
 use blindlist_protocol::messages::fragments::{FragmentHeader, PartialShare};
 use blindlist_protocol::messages::{is_sequence_after, push_frame};
-use blindlist_protocol::{Operator, SavedVersion, SlotFormat, SlotKind, Trust};
+use blindlist_protocol::{LinkProfile, Operator, SavedVersion, SlotFormat, SlotKind, Trust};
 use blindlist_runtime::{Random, Time};
 use blindlist_table::{
     Geometry, Roots, SUBTABLE_COUNT, Stripe, VerifyError, get_candidate_rows, verify_answer, verify_stripe_row,
@@ -150,6 +150,12 @@ impl SlotTracker {
             outcomes: Vec::new(),
             counters: SlotCounters::default(),
         }
+    }
+
+    /// Gives up every slot in flight, and sends the following ones in `link_profile`, which has `layout`.
+    pub fn set_link_profile(&mut self, link_profile: &LinkProfile, layout: ClientLayout) {
+        self.reset_sequences();
+        (self.layout, self.request_interval) = (layout, link_profile.request_interval());
     }
 
     pub fn get_slot_count(&self) -> usize {

@@ -17,6 +17,10 @@ pub struct ClientStatus {
     pub list_age_seconds: Option<u64>,
     /// Whether every frontend of the client's groups has admitted it and is responding.
     pub is_connected: bool,
+    /// The serial of the links' profile. It is 0 until the deployment has changed its tick, stripes or depth.
+    pub link_profile_serial: u32,
+    /// The tick of that profile, or 0 without links.
+    pub tick_ms: u32,
     /// The frontends that the client reaches by a stream, because UDP is not answered.
     pub stream_count: usize,
     /// The lookups that wait for a slot.

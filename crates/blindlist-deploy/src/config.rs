@@ -9,7 +9,7 @@ use std::path::{Path, PathBuf};
 
 use blindlist_api::ApiError;
 use blindlist_api::error::wrap_file_error;
-use blindlist_protocol::{KeyStatement, NodeConfig, NodeSecret, Party, Role, Signed, WorkerLayout};
+use blindlist_protocol::{KeyStatement, LinkProfiles, NodeConfig, NodeSecret, Party, Role, Signed, WorkerLayout};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
@@ -143,6 +143,16 @@ pub(crate) fn read_key_statements(trust_file: &Path) -> Result<Vec<Signed<KeySta
     paths.iter().filter(|path| path.exists()).map(|path| read_toml(path)).collect()
 }
 
+/// Returns the path of the signed link profiles, which is beside `trust_file`.
+pub(crate) fn get_link_profiles_file(trust_file: &Path) -> PathBuf {
+    trust_file.with_file_name("link-profiles.toml")
+}
+
+/// Reads the link profiles if they exist beside `trust_file`, without verifying them.
+pub(crate) fn read_link_profiles(trust_file: &Path) -> Result<Option<Signed<LinkProfiles>>, ApiError> {
+    Some(get_link_profiles_file(trust_file)).filter(|path| path.exists()).as_deref().map(read_toml).transpose()
+}
+
 impl NodeFile {
     /// Reads the file at `path` and resolves its paths.
     pub fn read(path: &Path) -> Result<Self, ApiError> {
@@ -191,6 +201,7 @@ impl NodeFile {
             operator_directories: a?.zip(b?).map(Into::into),
             node: secret.get_node(),
             trust: read_toml(&file.trust_file)?,
+            link_profiles: read_link_profiles(&file.trust_file)?,
             replication: file.replication_file.as_deref().map(read_toml).transpose()?,
             topology: file.topology_file.as_deref().map(read_toml).transpose()?,
             directory: file.directory_file.as_deref().map(read_toml).transpose()?,
@@ -224,7 +235,7 @@ pub(crate) fn write_secret_toml(path: &Path, value: &impl Serialize) -> Result<(
 }
 
 /// Like [`write_toml`], but atomically replaces an existing file.
-pub(crate) fn replace_toml(path: &Path, value: &impl Serialize) -> Result<(), ApiError> {
+pub fn replace_toml(path: &Path, value: &impl Serialize) -> Result<(), ApiError> {
     save_toml(path, value, update_file, PUBLIC_MODE)
 }
 

@@ -2,7 +2,7 @@
 
 use blindlist_api::agent_report::AgentReport;
 use blindlist_api::management::ProcessReport;
-use blindlist_protocol::{Delegation, Signed};
+use blindlist_protocol::{Delegation, ProfileListing, Signed};
 use blindlist_server::{FrontendReport, PublisherStatus, ReplicaStatus, StoreStatus, WorkerReport};
 use blindlist_sources::FeedsReport;
 use serde::{Deserialize, Serialize};
@@ -40,6 +40,8 @@ pub struct ServerReport {
     pub delegation: Signed<Delegation>,
     /// The serials of the key statements of `a`, `b` and the publisher that the node holds, or 0.
     pub key_statement_serials: [u16; 3],
+    /// The link profiles that the node has loaded, and the groups of each at its operator.
+    pub link_profiles: ProfileListing,
     /// Whether the previous process of the data directory was killed, panicked or lost power.
     pub follows_crash: bool,
     /// The status of its state machine.

@@ -23,6 +23,7 @@ struct FrontendView {
     confirmed_lease_count: usize,
     oldest_used_version: Option<u64>,
     lease_capacity: usize,
+    lease_timeout: Duration,
     unusable_workers: Vec<usize>,
 }
 
@@ -61,6 +62,7 @@ impl NodeView {
                     confirmed_lease_count: report.confirmed_lease_count,
                     oldest_used_version: report.oldest_used_version,
                     lease_capacity: report.lease_capacity as usize,
+                    lease_timeout: report.link_profile.get_lease_timeout(),
                     unusable_workers: report.unusable_workers.clone(),
                 });
             }
@@ -221,7 +223,7 @@ impl RestartChecker {
             return Some(format!("{node} would leave no ready frontend in its group"));
         };
         let own = self.nodes.get(&node)?;
-        let is_settled = other.uptime > self.spec.create_link_profile().get_lease_timeout();
+        let is_settled = other.frontend.as_ref().is_some_and(|view| other.uptime > view.lease_timeout);
         if !own.has_report && !is_settled {
             return Some(format!(
                 "{node} does not respond, and the other member of its group may still lack its clients"
@@ -278,6 +280,7 @@ mod tests {
             confirmed_lease_count: 3,
             oldest_used_version: Some(4),
             lease_capacity: 8,
+            lease_timeout: spec.create_link_profile().get_lease_timeout(),
             unusable_workers: Vec::new(),
         };
         let counts = [(Role::Store, 3), (Role::Worker, 2 * spec.settings.get_worker_count()), (Role::Frontend, 4)];

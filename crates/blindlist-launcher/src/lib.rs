@@ -11,7 +11,7 @@ mod status;
 pub mod synthetic;
 
 pub use blindlist_deploy::config::LOOPBACK_DATAGRAM_SIZE;
-pub use cluster::LocalCluster;
+pub use cluster::{LocalCluster, Resize};
 pub use error::ClusterError;
 pub use generate::{ClusterOptions, InitialList};
 pub use ports::find_free_ports;

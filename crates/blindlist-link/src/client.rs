@@ -114,6 +114,12 @@ impl ClientLink {
         }
     }
 
+    /// Sends `shape` in the following ticks. The session continues.
+    pub fn set_shape(&mut self, shape: Shape) {
+        shape.assert_valid();
+        self.shape = shape;
+    }
+
     /// Replaces [`RekeyPolicy::CLIENT`].
     pub fn set_rekey_policy(&mut self, policy: RekeyPolicy) {
         self.rekey_policy = policy;

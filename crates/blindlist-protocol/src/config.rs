@@ -7,8 +7,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::error::check_range;
 use crate::{
-    Cell, ConfigError, Directory, KeyStatement, NodeId, NodeSecret, Operator, OperatorSettings, Role, STORE_COUNT,
-    Signed, Topology, Trust, TrustAnchors,
+    Cell, ConfigError, Directory, GroupMove, KeyStatement, LinkProfile, LinkProfiles, NodeId, NodeSecret, Operator,
+    OperatorSettings, ProfileListing, Role, STORE_COUNT, Signed, Topology, Trust, TrustAnchors,
 };
 
 /// The most publishers of one generation, standbys included.
@@ -87,6 +87,8 @@ pub struct NodeConfig {
     pub node: NodeId,
     /// The root keys and the generation.
     pub trust: TrustAnchors,
+    /// Without them, the generation gives the only link profile.
+    pub link_profiles: Option<Signed<LinkProfiles>>,
     /// Required by publishers and stores.
     pub replication: Option<Replication>,
     /// Required by stores, workers and frontends.
@@ -103,9 +105,39 @@ pub struct NodeConfig {
 }
 
 impl NodeConfig {
-    /// Verifies the trust anchors and the key statements.
+    /// Verifies the trust anchors, the key statements and the link profiles. A frontend's result has its group's profile.
     pub fn create_trust(&self) -> Result<Trust, ConfigError> {
-        Trust::new(&self.trust)?.with_key_statements(&self.key_statements)
+        let trust = Trust::new(&self.trust)?.with_key_statements(&self.key_statements)?;
+        trust.set_link_profiles(self.verify_link_profiles(&trust)?);
+        Ok(self.find_own_profile().map_or_else(|| trust.clone(), |link_profile| trust.with_link_profile(&link_profile)))
+    }
+
+    /// Returns the groups of each link profile at the node's operator, without checking any signature.
+    pub fn get_profile_listing(&self) -> ProfileListing {
+        self.get_unverified_link_profiles().create_listing(self.get_group_move())
+    }
+
+    /// Returns how far the node's operator has moved its groups to the newest link profile.
+    pub fn get_group_move(&self) -> GroupMove {
+        self.topology.as_ref().map(|topology| topology.group_move).unwrap_or_default()
+    }
+
+    /// Returns the link profile of a frontend's group.
+    fn find_own_profile(&self) -> Option<LinkProfile> {
+        let link_profiles = (self.node.role == Role::Frontend).then(|| self.get_unverified_link_profiles())?;
+        let group_index = self.node.index.checked_div(link_profiles.newest.frontends_per_client.into())?;
+        Some(link_profiles.get_group_profile(self.get_group_move(), group_index).clone())
+    }
+
+    fn get_unverified_link_profiles(&self) -> LinkProfiles {
+        let signed = self.link_profiles.as_ref().map(|signed| signed.value.clone());
+        signed.unwrap_or_else(|| LinkProfiles::new(&self.trust.generation.value))
+    }
+
+    /// Returns the link profiles if `trust` accepts them.
+    pub fn verify_link_profiles(&self, trust: &Trust) -> Result<LinkProfiles, ConfigError> {
+        let verify = |signed| trust.verify_link_profiles(signed).cloned();
+        self.link_profiles.as_ref().map_or_else(|| Ok(LinkProfiles::new(trust.generation())), verify)
     }
 
     /// Checks the configuration, and that `trust` accepts `secret` for the node at `unix_seconds`.
@@ -125,8 +157,9 @@ impl NodeConfig {
         if delegation.node != self.node || !has_delegated_keys {
             return Err(ConfigError::Invalid(format!("the secret keys are not delegated to {}", self.node)));
         }
+        let link_profiles = self.verify_link_profiles(trust)?;
         if let Some(topology) = &self.topology {
-            topology.validate(trust.link_profile())?;
+            link_profiles.iter().try_for_each(|link_profile| topology.validate(link_profile))?;
         }
         if let Some(replication) = &self.replication {
             check_range("interval_ms", replication.interval_ms, 1..=trust.link_profile().freshness_ms / 4)?;
@@ -145,8 +178,8 @@ impl NodeConfig {
         self.get_addresses().map(drop)
     }
 
-    /// Checks that a node that started with `self` can adopt `new`: only the cells, other addresses, directories, key statements and
-    /// `max_records_limit` may differ.
+    /// Checks that a node that started with `self` can adopt `new`: only the cells, other addresses, directories, key
+    /// statements, link profiles other than a frontend's own, and `max_records_limit` may differ.
     pub fn check_reload(&self, new: &Self) -> Result<(), ConfigError> {
         let get_settings = |config: &Self| {
             config
@@ -169,6 +202,7 @@ impl NodeConfig {
             ("the trust file", self.trust == new.trust),
             ("the operator's settings", get_settings(self) == get_settings(new)),
             ("the replication settings", get_link_settings(self) == get_link_settings(new)),
+            ("the link profile of the frontend's group", self.find_own_profile() == new.find_own_profile()),
             ("the node's own addresses", self.get_addresses()? == new.get_addresses()?),
         ];
         match parts.into_iter().find(|(_, is_equal)| !is_equal) {

@@ -7,8 +7,9 @@ use blindlist_runtime::Random;
 
 use crate::{
     Cell, CellWorker, ClientConfig, ConfigError, DeploymentSpec, Directory, FrontendAddresses, FrontendGroup,
-    HistoryCertificate, KeyStatement, NodeConfig, NodeId, NodeSecret, Operator, Party, Replication, RestoreDeclaration,
-    Role, Roots, SecretKey, Signable, Signed, Topology, Trust, TrustAnchors, VersionId,
+    GroupMove, HistoryCertificate, KeyStatement, LinkProfiles, NodeConfig, NodeId, NodeSecret, Operator, Party,
+    Replication, RestoreDeclaration, Role, Roots, SecretKey, Signable, Signed, Topology, Trust, TrustAnchors,
+    VersionId,
 };
 
 /// Which of a node's sockets an address is for.
@@ -29,6 +30,8 @@ pub struct Deployment {
     pub root_secrets: [SecretKey; 3],
     /// The root keys and the generation.
     pub trust: TrustAnchors,
+    /// Present once the link profile has begun to change.
+    pub link_profiles: Option<Signed<LinkProfiles>>,
     /// The links among publishers and stores.
     pub replication: Replication,
     /// Indexed by operator.
@@ -89,8 +92,17 @@ impl Deployment {
         });
         let [a, b, publisher] = root_secrets.each_ref().map(SecretKey::derive_verifying_key);
         let generation = Signed::sign(spec.generation.clone(), &root_secrets[Party::Publisher as usize]);
-        let trust = TrustAnchors { roots: Roots { publisher, a, b }, generation, link_profile: None };
-        Ok(Self { root_secrets, trust, replication, topologies, directories, secrets, key_statements: BTreeMap::new() })
+        let trust = TrustAnchors { roots: Roots { publisher, a, b }, generation };
+        Ok(Self {
+            root_secrets,
+            trust,
+            link_profiles: None,
+            replication,
+            topologies,
+            directories,
+            secrets,
+            key_statements: BTreeMap::new(),
+        })
     }
 
     /// Returns the configuration of `node`, with only the sections that its role needs.
@@ -100,6 +112,7 @@ impl Deployment {
             operator_directories: None,
             node,
             trust: self.trust.clone(),
+            link_profiles: self.link_profiles.clone(),
             replication: matches!(node.role, Role::Publisher | Role::Store).then(|| self.replication.clone()),
             topology: operator.map(|operator| self.topologies[operator.index()].clone()),
             directory: operator
@@ -145,5 +158,5 @@ pub fn create_topology(
             })
             .collect(),
     });
-    Topology { settings: spec.settings.clone(), stores, cells: cells.collect() }
+    Topology { settings: spec.settings.clone(), stores, cells: cells.collect(), group_move: GroupMove::default() }
 }

@@ -72,16 +72,14 @@ impl Generation {
         })
     }
 
-    /// Returns the link profile with serial 0. It has one spare level, so the table can double within it.
+    /// Returns the link profile with serial 0.
     pub fn create_link_profile(&self) -> LinkProfile {
-        let depth = Geometry::new(self.max_records).map_or(MAX_DEPTH, Geometry::depth);
         LinkProfile {
-            format_version: LinkProfile::FORMAT_VERSION,
             deployment: self.compute_digest(),
             serial: 0,
             slot_kind: self.get_slot_kind(),
             stripe_count: self.get_stripe_count(),
-            max_depth: MAX_DEPTH.min(depth + 1),
+            max_depth: Geometry::new(self.max_records).map_or(MAX_DEPTH, LinkProfile::choose_max_depth),
             request_interval_ms: self.request_interval_ms,
             slots_per_request: self.slots_per_request,
             deadline_ms: self.deadline_ms,
@@ -92,20 +90,20 @@ impl Generation {
         }
     }
 
-    /// Returns `link_profile` if it is valid and keeps the values that are fixed for the deployment's life.
-    pub fn check_link_profile<'a>(&self, link_profile: &'a LinkProfile) -> Result<&'a LinkProfile, ConfigError> {
+    /// Checks that `link_profile` is valid and keeps the values that are fixed for the deployment's life.
+    pub fn check_link_profile(&self, link_profile: &LinkProfile) -> Result<(), ConfigError> {
         link_profile.validate()?;
         let initial = self.create_link_profile();
-        let fields = [
-            ("deployment", link_profile.deployment == initial.deployment),
-            ("slot_kind", link_profile.slot_kind == initial.slot_kind),
-            ("prefilter_bits", link_profile.prefilter_bits == initial.prefilter_bits),
-            ("freshness_ms", link_profile.freshness_ms == initial.freshness_ms),
-        ];
-        match fields.into_iter().find(|(_, is_equal)| !is_equal) {
-            Some((name, _)) => Err(ConfigError::Invalid(format!("{name} of the link profile is not the deployment's"))),
-            None => Ok(link_profile),
+        let LinkProfile { serial, request_interval_ms, stripe_count, max_depth, .. } = *link_profile;
+        check_range("max_depth", max_depth, initial.max_depth..=MAX_DEPTH)?;
+        // New links start in the first profile, and only a long tick has them join before they query.
+        let ticks = if initial.has_long_tick() { self.deadline_ms + 1..=u32::MAX } else { 1..=self.deadline_ms };
+        check_range("request_interval_ms, which stays on its side of deadline_ms,", request_interval_ms, ticks)?;
+        if *link_profile != (LinkProfile { serial, request_interval_ms, stripe_count, max_depth, ..initial }) {
+            let message = "a link profile differs from the first in more than its tick, stripe_count and max_depth";
+            return Err(ConfigError::Invalid(message.into()));
         }
+        Ok(())
     }
 
     /// Checks every value and returns the geometry of the first table.

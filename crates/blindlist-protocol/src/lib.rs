@@ -19,6 +19,7 @@ mod key_statement;
 mod keys;
 mod layout;
 mod link_profile;
+mod link_profiles;
 mod manifest;
 pub mod messages;
 mod node_id;
@@ -51,6 +52,7 @@ pub use key_statement::{KeyId, KeyStatement, MinKeySerial, NamedVersion, RootRot
 pub use keys::{PublicKey, SecretKey};
 pub use layout::{LayoutLimits, TableLayout};
 pub use link_profile::{CLIENT_DATAGRAM_SIZE, LinkProfile};
+pub use link_profiles::{GroupMove, LinkProfiles, ProfileChange, ProfileListing};
 pub use manifest::{FilterDigests, Manifest, ManifestExtension};
 pub use node_id::{NodeId, Operator, Party, Role, STORE_COUNT, STORE_QUORUM};
 pub use profile::{DEFAULT_PREFILTER_BITS, DefaultLoad, DeploymentSpec, Profile, WorkerLayout, add_spare_leases};

@@ -6,22 +6,22 @@ use blindlist_table::{Geometry, LEAF_LEVELS, MAX_DEPTH, MAX_STRIPE_COUNT, Prefil
 use serde::{Deserialize, Serialize};
 
 use crate::error::check_range;
-use crate::{ConfigError, Delegated, DeploymentId, Manifest, Signable, SlotFormat, SlotKind, TableLayout, encode};
+use crate::{ConfigError, Delegated, DeploymentId, Manifest, SlotFormat, SlotKind, TableLayout, encode};
 
 /// The largest UDP payload on a client link.
 pub const CLIENT_DATAGRAM_SIZE: usize = 1200;
 
-/// The sizes and times of a client link, signed by the publisher's root. No list version affects them.
+/// The sizes and times of a client link. No list version affects them.
+///
+/// The [profiles](crate::LinkProfiles) of one deployment differ only in their serial, tick, stripes and depth.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct LinkProfile {
-    /// [`LinkProfile::FORMAT_VERSION`].
-    pub format_version: u8,
     /// The deployment that the profile belongs to.
     pub deployment: DeploymentId,
     /// Counts the profiles of the deployment from 0.
     pub serial: u32,
-    /// What a slot asks for. It is the same in every profile of a deployment.
+    /// What a slot asks for.
     pub slot_kind: SlotKind,
     /// The narrow tables among which consecutive slots rotate, or 1 if a slot holds whole records.
     pub stripe_count: u8,
@@ -37,19 +37,23 @@ pub struct LinkProfile {
     pub frontends_per_client: u8,
     /// The room for manifests, prefilter deltas and directories in every response.
     pub client_lane_bytes: u32,
-    /// The width of the prefilter's hash prefixes, if there is a prefilter. It is the same in every profile of a deployment.
+    /// The width of the prefilter's hash prefixes, if there is a prefilter.
     pub prefilter_bits: Option<u8>,
-    /// How long a version may still be used after a newer one has been saved. It is the same in every profile of a deployment.
+    /// How long a version may still be used after a newer one has been saved.
     pub freshness_ms: u32,
 }
 
-impl Signable for LinkProfile {
-    const CONTEXT: &'static str = "blindlist link profile v1";
-}
-
 impl LinkProfile {
-    /// The only format that this release reads.
-    pub const FORMAT_VERSION: u8 = 1;
+    /// Returns the `max_depth` for a table with `geometry`. It has one spare level, so the table can double within it.
+    pub fn choose_max_depth(geometry: Geometry) -> u32 {
+        MAX_DEPTH.min(geometry.depth() + 1)
+    }
+
+    /// Returns the values that can change, for a message.
+    pub fn describe(&self) -> String {
+        let Self { request_interval_ms, stripe_count, max_depth, .. } = self;
+        format!("request_interval_ms {request_interval_ms}, stripe_count {stripe_count} and max_depth {max_depth}")
+    }
 
     /// Returns the layout of a slot.
     pub fn get_slot_format(&self) -> SlotFormat {
@@ -149,7 +153,6 @@ impl LinkProfile {
 
     /// Checks every value.
     pub fn validate(&self) -> Result<(), ConfigError> {
-        check_range("format_version", self.format_version, Self::FORMAT_VERSION..=Self::FORMAT_VERSION)?;
         let stripe_count = self.stripe_count;
         if stripe_count != 1 && (stripe_count, self.slot_kind) != (MAX_STRIPE_COUNT, SlotKind::Located) {
             let message =
@@ -171,17 +174,26 @@ impl LinkProfile {
         Ok(())
     }
 
+    /// Returns whether the slots can read a table with `layout`.
+    pub fn can_read(&self, layout: TableLayout) -> bool {
+        self.get_slot_format().can_read(layout)
+    }
+
     /// Checks that the slots have room for the keys and shares of a table with `layout`.
     pub fn check_layout(&self, layout: TableLayout) -> Result<(), ConfigError> {
         if layout.geometry.depth() > self.max_depth {
             return Err(ConfigError::Invalid(format!(
-                "max_records is {}; the link profile has max_depth {}, which allows {}",
+                "max_records is {}; the link profile has max_depth {}, which allows {}; see --max-depth",
                 layout.geometry.max_records(),
                 self.max_depth,
                 self.get_max_geometry().max_records()
             )));
         }
-        check_range("the layout's stripe_count", layout.stripe_count, self.stripe_count..=self.stripe_count)
+        if !layout.has_stripes(self.stripe_count) {
+            let (actual, expected) = (layout.stripe_count, self.stripe_count);
+            return Err(ConfigError::Invalid(format!("stripe_count is {actual}; the link profile has {expected}")));
+        }
+        Ok(())
     }
 
     /// Returns the lanes of one operator that a delta can count on. Only located slots have lanes as small as that needs.

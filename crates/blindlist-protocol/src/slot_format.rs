@@ -6,6 +6,8 @@ use blindlist_dpf::{Prg, derive_subtable_key, get_combined_key_size, get_key_siz
 use blindlist_table::{Geometry, NODE_SIZE, SUBTABLE_COUNT, Stripe, VerifyError};
 use serde::{Deserialize, Serialize};
 
+use crate::TableLayout;
+
 /// What a slot asks for.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
@@ -29,6 +31,11 @@ pub struct SlotFormat {
 }
 
 impl SlotFormat {
+    /// Returns whether a table with `layout` has the slot's stripes, and keys and answers that fit it.
+    pub fn can_read(self, layout: TableLayout) -> bool {
+        layout.geometry.depth() <= self.max_depth && layout.has_stripes(self.stripe_count)
+    }
+
     /// Returns the stripe that a slot reads, whether it is real or a dummy.
     pub fn get_stripe(self, sequence: u32, slot_index: u16) -> Stripe {
         Stripe::new(self.stripe_count, sequence.wrapping_add(slot_index.into()))

@@ -11,7 +11,8 @@ use serde::{Deserialize, Serialize};
 use crate::error::check_range;
 use crate::topology_format::StoredTopology;
 use crate::{
-    ConfigError, Digest, Directory, DirectoryGroup, LayoutLimits, LinkProfile, Role, STORE_COUNT, WorkerAssignment,
+    ConfigError, Digest, Directory, DirectoryGroup, GroupMove, LayoutLimits, LinkProfile, Role, STORE_COUNT,
+    WorkerAssignment,
 };
 
 /// The settings that all nodes of one operator share. Operators choose them independently.
@@ -79,8 +80,12 @@ impl OperatorSettings {
     }
 
     /// Returns the tables that the operator can serve.
-    pub fn get_layout_limits(&self) -> LayoutLimits {
-        LayoutLimits { min_leaf_count: self.row_ranges as u32, max_records_limit: self.max_records_limit }
+    pub fn get_layout_limits(&self, profiles_serial: u32) -> LayoutLimits {
+        LayoutLimits {
+            min_leaf_count: self.row_ranges as u32,
+            max_records_limit: self.max_records_limit,
+            profiles_serial,
+        }
     }
 
     /// Returns the workers of one cell.
@@ -272,6 +277,8 @@ pub struct Topology {
     pub stores: [SocketAddr; STORE_COUNT],
     /// The cells.
     pub cells: Vec<Cell>,
+    /// The groups that have moved to a new link profile.
+    pub group_move: GroupMove,
 }
 
 impl Topology {

@@ -5,7 +5,9 @@ use std::net::SocketAddr;
 use serde::{Deserialize, Serialize};
 
 use crate::error::check_range;
-use crate::{Cell, CellWorker, ConfigError, FrontendAddresses, FrontendGroup, OperatorSettings, STORE_COUNT, Topology};
+use crate::{
+    Cell, CellWorker, ConfigError, FrontendAddresses, FrontendGroup, GroupMove, OperatorSettings, STORE_COUNT, Topology,
+};
 
 const FORMAT_VERSION: u8 = 1;
 
@@ -17,6 +19,8 @@ pub(crate) struct StoredTopology {
     settings: OperatorSettings,
     stores: [SocketAddr; STORE_COUNT],
     cells: Vec<StoredCell>,
+    #[serde(default, skip_serializing_if = "GroupMove::is_unused")]
+    group_move: GroupMove,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -27,9 +31,9 @@ enum StoredCell {
 }
 
 impl From<Topology> for StoredTopology {
-    fn from(Topology { settings, stores, cells }: Topology) -> Self {
+    fn from(Topology { settings, stores, cells, group_move }: Topology) -> Self {
         let cells = cells.into_iter().map(StoredCell::Format1).collect();
-        Self { format_version: FORMAT_VERSION, settings, stores, cells }
+        Self { format_version: FORMAT_VERSION, settings, stores, cells, group_move }
     }
 }
 
@@ -37,7 +41,7 @@ impl TryFrom<StoredTopology> for Topology {
     type Error = ConfigError;
 
     fn try_from(
-        StoredTopology { format_version, settings, stores, cells }: StoredTopology,
+        StoredTopology { format_version, settings, stores, cells, group_move }: StoredTopology,
     ) -> Result<Self, ConfigError> {
         check_range("format_version", format_version, 0..=FORMAT_VERSION)?;
         check_range("groups_per_cell", settings.groups_per_cell, 1..=usize::MAX)?;
@@ -55,6 +59,6 @@ impl TryFrom<StoredTopology> for Topology {
                     .collect(),
             },
         };
-        Ok(Self { cells: cells.into_iter().map(convert_cell).collect(), settings, stores })
+        Ok(Self { cells: cells.into_iter().map(convert_cell).collect(), settings, stores, group_move })
     }
 }

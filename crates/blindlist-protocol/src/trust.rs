@@ -5,13 +5,13 @@ use std::sync::{Arc, Mutex, PoisonError, RwLock};
 
 use blindlist_link::{Authorizer, PeerId};
 use blindlist_runtime::{Now, lock};
-use blindlist_table::{Geometry, Stripe};
+use blindlist_table::{BOTH_STRIPE_COUNTS, Geometry, MAX_STRIPE_COUNT, Stripe};
 use serde::{Deserialize, Serialize};
 
 use crate::signed::SignatureCache;
 use crate::{
-    ConfigError, Delegation, DeploymentId, Digest, Directory, Generation, KeyStatement, LinkProfile, Manifest,
-    Operator, Party, PublicKey, Role, Signable, Signed, TableLayout, TrustError, VersionId, decode, encode,
+    ConfigError, Delegation, DeploymentId, Digest, Directory, Generation, KeyStatement, LinkProfile, LinkProfiles,
+    Manifest, Operator, Party, PublicKey, Role, Signable, Signed, TableLayout, TrustError, VersionId, decode, encode,
 };
 
 /// More than the delegations that a node checks repeatedly.
@@ -44,17 +44,6 @@ pub struct TrustAnchors {
     pub roots: Roots,
     /// The initial parameters, signed by the publisher's root.
     pub generation: Signed<Generation>,
-    /// Signed by the publisher's root. Without it, [the initial parameters give one](Generation::create_link_profile).
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub link_profile: Option<Signed<LinkProfile>>,
-}
-
-impl TrustAnchors {
-    /// Returns the link profile without checking any signature.
-    pub fn get_unverified_link_profile(&self) -> LinkProfile {
-        let signed = self.link_profile.as_ref().map(|signed| signed.value.clone());
-        signed.unwrap_or_else(|| self.generation.value.create_link_profile())
-    }
 }
 
 /// A key statement whose chain includes the pinned root.
@@ -74,6 +63,8 @@ pub struct Trust {
     deployment_id: DeploymentId,
     initial_layout: TableLayout,
     link_profile: LinkProfile,
+    /// Those of a node's configuration. The lock is held only to copy the pointer.
+    link_profiles: Arc<RwLock<Arc<LinkProfiles>>>,
     signature_cache: Option<Arc<SignatureCache>>,
     /// Indexed by party. The lock is held only to compare and to copy pointers.
     statements: Arc<RwLock<[Option<Arc<VerifiedStatement>>; 3]>>,
@@ -92,12 +83,8 @@ impl Trust {
         }
         let generation = anchors.generation.verify(&roots.publisher)?.clone();
         generation.validate()?;
-        let link_profile = match &anchors.link_profile {
-            Some(signed) => generation.check_link_profile(signed.verify(&roots.publisher)?)?.clone(),
-            None => generation.create_link_profile(),
-        };
-        let initial_layout = generation.get_initial_layout()?;
-        link_profile.check_layout(initial_layout)?;
+        let (link_profile, initial_layout) = (generation.create_link_profile(), generation.get_initial_layout()?);
+        let link_profiles = Arc::new(RwLock::new(LinkProfiles::new(&generation).into()));
         let (deployment_id, statements) = (generation.compute_digest(), Arc::default());
         Ok(Self {
             roots,
@@ -105,6 +92,7 @@ impl Trust {
             initial_layout,
             generation,
             link_profile,
+            link_profiles,
             signature_cache: None,
             statements,
             replaced_statements: Arc::default(),
@@ -271,9 +259,34 @@ impl Trust {
         self.deployment_id
     }
 
-    /// Returns the sizes and times of client links.
+    /// Returns the profile of the holder's own client links, or without any the deployment's first.
+    ///
+    /// Publishers, stores and workers read from it only the values that never change.
     pub fn link_profile(&self) -> &LinkProfile {
         &self.link_profile
+    }
+
+    /// Returns a view for client links with `link_profile`, which must be verified.
+    pub fn with_link_profile(&self, link_profile: &LinkProfile) -> Self {
+        Self { link_profile: link_profile.clone(), ..self.clone() }
+    }
+
+    /// Returns the link profiles of the node's configuration.
+    pub fn get_link_profiles(&self) -> Arc<LinkProfiles> {
+        Arc::clone(&self.link_profiles.read().unwrap_or_else(PoisonError::into_inner))
+    }
+
+    /// Gives this value and its clones the `link_profiles` of the node's configuration, which must be verified.
+    pub fn set_link_profiles(&self, link_profiles: LinkProfiles) {
+        *self.link_profiles.write().unwrap_or_else(PoisonError::into_inner) = link_profiles.into();
+    }
+
+    /// Returns the profiles if they are valid and a root of the publisher has signed them.
+    ///
+    /// A retired root counts, as it does for the generation. A profile is used only where both operators serve it.
+    pub fn verify_link_profiles<'a>(&self, signed: &'a Signed<LinkProfiles>) -> Result<&'a LinkProfiles, ConfigError> {
+        let link_profiles = self.to_historical().verify_root_signature(Party::Publisher, signed)?;
+        link_profiles.validate(&self.generation).map(|()| link_profiles)
     }
 
     /// Returns the geometry of the first table.
@@ -286,15 +299,26 @@ impl Trust {
         manifest.extension.as_ref().map_or(self.initial_layout, |extension| extension.layout)
     }
 
-    /// Checks that `manifest` belongs to this deployment, and that the slots have room for its table.
+    /// Checks that `manifest` belongs to this deployment, and has the roots of its stripes.
     pub(crate) fn check_manifest(&self, manifest: &Manifest) -> Result<(), TrustError> {
         self.check_deployment(manifest.deployment)?;
-        let layout = self.get_layout(manifest);
-        let result = self.link_profile.check_layout(layout).and_then(|()| {
-            let has_roots = Stripe::iter_all(layout.stripe_count).all(|stripe| manifest.get_roots(stripe).is_some());
-            has_roots.then_some(()).ok_or_else(|| ConfigError::Invalid("it lacks the roots of a stripe".into()))
-        });
-        result.map_err(|error| TrustError::UnsupportedLayout { number: manifest.number, reason: error.to_string() })
+        let stripe_count = self.get_layout(manifest).stripe_count;
+        let has_roots = Stripe::iter_all(stripe_count).all(|stripe| manifest.get_roots(stripe).is_some());
+        if has_roots && [1, MAX_STRIPE_COUNT, BOTH_STRIPE_COUNTS].contains(&stripe_count) {
+            return Ok(());
+        }
+        let reason = format!("its roots are not those of stripe_count {stripe_count}");
+        Err(TrustError::UnsupportedLayout { number: manifest.number, reason })
+    }
+
+    /// Checks that the table of a peer's `manifest` is within the size limit of the node's own configuration.
+    pub fn check_table_size(&self, manifest: &Manifest) -> Result<(), TrustError> {
+        let (depth, max_depth) =
+            (self.get_layout(manifest).geometry.depth(), self.get_link_profiles().newest.max_depth);
+        let reason = || format!("its table has depth {depth}; the node's link profiles have max_depth {max_depth}");
+        (depth <= max_depth)
+            .then_some(())
+            .ok_or_else(|| TrustError::UnsupportedLayout { number: manifest.number, reason: reason() })
     }
 
     /// Returns the Noise prologue, which confines a link to this deployment and to this layout of frames.

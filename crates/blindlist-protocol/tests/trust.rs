@@ -255,11 +255,10 @@ fn manifest_formats_round_trip_and_an_unknown_one_is_refused() {
 
 #[test]
 fn manifest_whose_table_exceeds_the_link_profile_is_refused() {
-    let (deployment, trust) = generate_deployment(1);
+    let (_, trust) = generate_deployment(1);
     let verify = |max_records| {
         let extension = Some(ManifestExtension::new(blindlist_table::Geometry::new(max_records).unwrap()));
-        let manifest = Manifest { extension, ..create_manifest(&trust, 7) };
-        certify_manifest(&deployment, manifest).verify(&trust, NOT_AFTER).map(drop)
+        trust.check_table_size(&Manifest { extension, ..create_manifest(&trust, 7) })
     };
     let limit = trust.link_profile().get_max_geometry().max_records();
     assert!(limit >= 2 * trust.generation().max_records);
@@ -268,21 +267,27 @@ fn manifest_whose_table_exceeds_the_link_profile_is_refused() {
 }
 
 #[test]
-fn link_profile_needs_the_publishers_root_and_the_deployments_fixed_values() {
+fn link_profiles_need_the_publishers_root_and_the_deployments_fixed_values() {
     let (deployment, trust) = generate_deployment(1);
-    let open = |link_profile, party: Party| {
-        let link_profile = Some(Signed::sign(link_profile, &deployment.root_secrets[party as usize]));
-        Trust::new(&TrustAnchors { link_profile, ..deployment.trust.clone() })
-    };
+    let sign = |profiles, party: Party| Signed::sign(profiles, &deployment.root_secrets[party as usize]);
+    let is_valid = |profiles, party| trust.verify_link_profiles(&sign(profiles, party)).is_ok();
+    let begin_change = |newest| trust.get_link_profiles().begin_change(newest, 50).unwrap();
     let deeper = LinkProfile { serial: 1, max_depth: 20, ..trust.link_profile().clone() };
-    let opened = open(deeper.clone(), Party::Publisher).unwrap();
-    assert_eq!((opened.link_profile(), opened.deployment_id()), (&deeper, trust.deployment_id()));
-    assert!(open(deeper.clone(), Party::A).is_err());
+    let profiles = begin_change(deeper.clone());
+    assert!(is_valid(profiles.clone(), Party::Publisher));
+    assert!(encode(&sign(profiles.clone(), Party::Publisher)).len() <= LinkProfiles::MAX_SIZE);
+    assert!(!is_valid(profiles.clone(), Party::A));
+    assert!(profiles.begin_change(LinkProfile { serial: 2, ..deeper.clone() }, 50).is_err());
+    let shallower = LinkProfile { serial: 2, max_depth: 19, ..deeper.clone() };
     for other in [
-        LinkProfile { deployment: Digest::default(), ..deeper.clone() },
-        LinkProfile { freshness_ms: 2 * deeper.freshness_ms, ..deeper.clone() },
-        LinkProfile { format_version: 2, ..deeper },
+        begin_change(LinkProfile { deployment: Digest::default(), ..deeper.clone() }),
+        begin_change(LinkProfile { freshness_ms: 2 * deeper.freshness_ms, ..deeper.clone() }),
+        begin_change(LinkProfile { request_interval_ms: 2 * deeper.deadline_ms, ..deeper.clone() }),
+        begin_change(LinkProfile { serial: 2, ..deeper }),
+        profiles.finish_change().begin_change(shallower, 50).unwrap(),
+        LinkProfiles { newest_percent: 101, ..profiles.clone() },
+        LinkProfiles { format_version: 2, ..profiles },
     ] {
-        assert!(open(other, Party::Publisher).is_err());
+        assert!(!is_valid(other.clone(), Party::Publisher), "{other:?}");
     }
 }

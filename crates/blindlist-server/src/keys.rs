@@ -120,6 +120,7 @@ impl NodeKeys {
             }
         }
         config.validate(&self.trust, self.delegation.get_unverified().node.role, secret, now.unix_seconds)?;
+        self.trust.set_link_profiles(config.verify_link_profiles(&self.trust)?);
         self.delegation = secret.delegation.clone();
         Ok(())
     }

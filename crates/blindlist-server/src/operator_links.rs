@@ -40,9 +40,9 @@ impl BatchLink {
 /// Returns the links of a worker or frontend to the nodes of the opposite role in its cell, ordered by node index.
 pub(crate) fn list_batch_links(config: &NodeConfig, trust: &Trust) -> Result<Vec<BatchLink>, ConfigError> {
     let (operator, (cell, _), settings) = (config.get_operator()?, config.get_cell()?, config.get_cell_settings()?);
-    let mut links = Vec::new();
+    let (mut links, link_profiles) = (Vec::new(), trust.get_link_profiles());
     for group in &cell.groups {
-        let link_profile = trust.link_profile();
+        let link_profile = link_profiles.get_group_profile(config.get_group_move(), group.index as u32);
         let layout = create_batch_layout(link_profile, &settings)?;
         let create_link = |role, (index, address)| BatchLink {
             node: NodeId::new(operator, role, index),

@@ -69,6 +69,8 @@ pub struct Cluster {
     /// Whether clients can download the static prefilter files.
     pub(crate) serves_filter_files: bool,
     pub(crate) membership: Membership,
+    /// Of all that have been signed, the profile with the longest tick.
+    pub(crate) slowest_profile: LinkProfile,
     nodes: Vec<NodeId>,
     /// When each process last started or resumed, if it is running.
     running_since: Vec<Option<Time>>,
@@ -133,6 +135,7 @@ impl Cluster {
             }
         });
         Self {
+            slowest_profile: environment.trust.link_profile().clone(),
             world,
             environment,
             send_log,
@@ -154,9 +157,16 @@ impl Cluster {
         &self.environment.trust
     }
 
-    /// Returns the sizes and times of client links.
+    /// Returns the sizes and times of client links. After a change of them, it is the profile with the longest tick.
     pub fn link_profile(&self) -> &LinkProfile {
-        self.environment.trust.link_profile()
+        &self.slowest_profile
+    }
+
+    /// Returns the profile that the files give the group of the frontend on `host`.
+    pub(crate) fn get_group_profile(&self, host: HostId) -> LinkProfile {
+        let (node, profiles) = (self.nodes[host], self.trust().get_link_profiles());
+        let group_move = self.environment.deployment.borrow().topologies[node.party as usize].group_move;
+        profiles.get_group_profile(group_move, node.index / u32::from(profiles.newest.frontends_per_client)).clone()
     }
 
     /// Returns the simulated time.

@@ -82,7 +82,7 @@ pub(crate) struct PublicRequest {
 #[derive(Debug)]
 pub(crate) enum PublicEvent {
     /// The process started, without sessions.
-    Start,
+    Start(blindlist_protocol::LinkProfile),
     /// An unsealed datagram arrived from this address.
     Hello(SocketAddr),
     Request(PublicRequest),
@@ -108,7 +108,7 @@ pub(crate) struct ObservedFrontend {
 impl ObservedFrontend {
     pub fn new(frontend: Frontend, node: NodeId, log: PublicLog, now: Now) -> Self {
         let observed = Self { frontend, node, log };
-        observed.record_event(now, PublicEvent::Start);
+        observed.record_event(now, PublicEvent::Start(observed.frontend.get_status(now).link_profile));
         observed
     }
 

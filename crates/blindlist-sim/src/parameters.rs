@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use blindlist_protocol::{DeploymentSpec, Generation, OperatorSettings, Profile, SlotKind};
+use blindlist_protocol::{DeploymentSpec, Generation, OperatorSettings, Profile, ProfileChange, SlotKind};
 use blindlist_runtime::Random;
 use blindlist_runtime::simulation::draw_bool;
 
@@ -24,6 +24,8 @@ pub struct Parameters {
     pub reseed_probability: f64,
     /// The probability that an update also gives the table another `max_records`.
     pub resize_probability: f64,
+    /// What a seed's run changes of the link profile, at a random time.
+    pub profile_change: Option<ProfileChange>,
     /// Whether both operators decrypt their client links, which the key tests and the attacks need.
     pub is_intercepted: bool,
     /// What further sessions do at the first group of operator A, and their number. They have one address.
@@ -88,6 +90,7 @@ impl Default for Parameters {
             load: 0.2,
             reseed_probability: 0.0,
             resize_probability: 0.0,
+            profile_change: None,
             is_intercepted: false,
             misbehaving_sessions: None,
             planted_bug: None,
@@ -194,6 +197,39 @@ impl Parameters {
     /// Returns the factor by which a long client tick stretches a fault schedule.
     pub(crate) fn get_time_scale(&self) -> u32 {
         1 + self.spec.generation.request_interval_ms / 7500
+    }
+
+    /// Draws another tick, stripe count or depth, or several of them.
+    pub fn draw_profile_change(&mut self, random: &mut dyn Random) {
+        let first = self.spec.create_link_profile();
+        let tick_ms = match first.request_interval_ms {
+            250 | 1000 => 500,
+            4000 => 5000,
+            tick_ms => tick_ms * 2 / 3,
+        };
+        let can_have_stripes = first.slot_kind == SlotKind::Located;
+        let change = ProfileChange {
+            request_interval_ms: draw_bool(random, 0.6).then_some(tick_ms),
+            stripe_count: (can_have_stripes && draw_bool(random, 0.7)).then_some(5 - first.stripe_count),
+            max_depth: draw_bool(random, 0.4).then_some(first.max_depth + 1),
+        };
+        self.use_profile_change(change);
+    }
+
+    /// Sizes the lanes and the load for `change` too, unless that changes nothing.
+    pub fn use_profile_change(&mut self, change: ProfileChange) {
+        if change.stripe_count.is_some() {
+            // The workers get whole records and stripes at once.
+            self.spec.settings.worker_lane_bytes *= if self.has_stripes() { 2 } else { 8 };
+            self.load /= if self.has_stripes() { 1.0 } else { 4.0 };
+        }
+        self.profile_change = Some(change).filter(|&change| change != ProfileChange::default());
+    }
+
+    /// Returns whether slots read stripes at any time.
+    pub(crate) fn has_stripes(&self) -> bool {
+        let later_count = self.profile_change.and_then(|change| change.stripe_count);
+        self.spec.generation.get_stripe_count() > 1 || later_count > Some(1)
     }
 
     /// Makes located slots rotate among four stripes, and gives the records details of up to 200 bytes.

@@ -97,6 +97,9 @@ impl Environment {
             last_time: context.now,
             refusal_time: None,
             handshake_reply_time: None,
+            move_time: None,
+            profile_serial: 0,
+            max_check_timeout: Duration::ZERO,
         };
         Ok(Process::Client(Box::new(client)))
     }
@@ -169,6 +172,11 @@ pub(crate) struct ClientProcess {
     pub refusal_time: Option<Time>,
     /// When a frontend last answered a hello outside a session, on the same clock.
     pub handshake_reply_time: Option<Time>,
+    /// When the client last changed its link profile, or lacked a group that serves it, on the same clock.
+    pub move_time: Option<Time>,
+    profile_serial: u32,
+    /// The longest timeout that its checks have had.
+    pub max_check_timeout: Duration,
 }
 
 impl ClientProcess {
@@ -211,6 +219,11 @@ impl Node for ClientProcess {
         } else {
             self.node.handle_timeout(self.read_clock(now), output);
         }
+        let serial = self.node.link_profile().serial;
+        if std::mem::replace(&mut self.profile_serial, serial) != serial || !self.node.is_profile_served() {
+            self.move_time = Some(now.time);
+        }
+        self.max_check_timeout = self.max_check_timeout.max(self.checker.get_check_timeout());
     }
 
     fn get_next_deadline(&self) -> Time {

@@ -8,7 +8,7 @@ use blindlist_protocol::{Manifest, Role, SlotFormat, SlotKind};
 use blindlist_runtime::simulation::{HostId, draw_bool, draw_duration};
 use blindlist_runtime::{Random, Time};
 use blindlist_server::{Edit, Publication, PublicationId, Request, RequestMode};
-use blindlist_table::{Change, Geometry, MAX_DETAIL_SIZE, Record, RecordKind, ThreatType};
+use blindlist_table::{Change, Geometry, MAX_DETAIL_SIZE, Metadata, Record, RecordKind, Table, ThreatType};
 use blindlist_url::hash_expression;
 
 use crate::collisions::CollisionFinder;
@@ -38,6 +38,9 @@ pub(crate) struct Publications {
     random: Box<dyn Random>,
     updates: Vec<Publication>,
     format: SlotFormat,
+    has_long_details: bool,
+    /// Whether the next update gives the table the stripes of the link profiles.
+    is_layout_requested: bool,
     reseed_probability: f64,
     resize_probability: f64,
     /// The `max_records` of a resize.
@@ -59,6 +62,8 @@ impl Publications {
             random,
             updates: Vec::new(),
             format: parameters.spec.create_link_profile().get_slot_format(),
+            has_long_details: parameters.has_stripes(),
+            is_layout_requested: false,
             reseed_probability: parameters.reseed_probability,
             resize_probability: parameters.resize_probability,
             record_range: parameters.spec.generation.max_records
@@ -80,6 +85,17 @@ impl Publications {
 
     pub fn request_update(&mut self, extra_record_count: usize) {
         self.requested = Some(extra_record_count);
+    }
+
+    /// Lets the next update give the table the stripes of the link profiles.
+    pub fn request_layout(&mut self) {
+        self.is_layout_requested = true;
+        self.requested.get_or_insert(0);
+    }
+
+    /// Lets resizes reach `max_records`, or twice their previous limit if that is less.
+    pub fn set_max_records(&mut self, max_records: u64) {
+        self.record_range = *self.record_range.start()..=max_records.min(2 * self.record_range.end());
     }
 
     /// Returns the number of updates that a publisher has reported as saved.
@@ -145,8 +161,12 @@ impl Publications {
             }
             tracing::info!("submitting update {} to host {host}", self.updates.len());
             let (Publication { changes, replace, .. }, geometry) = (update.clone(), self.draw_geometry());
-            let edit = Edit { changes, replace, geometry, ..Edit::default() };
-            let request = Request { planner: Box::new(|_, _| Ok(edit)), mode: RequestMode::Write };
+            let is_layout_requested = std::mem::take(&mut self.is_layout_requested);
+            let planner = move |table: &Table, _: &Metadata| {
+                let geometry = geometry.or(is_layout_requested.then(|| table.geometry()));
+                Ok(Edit { changes, replace, geometry, ..Edit::default() })
+            };
+            let request = Request { planner: Box::new(planner), mode: RequestMode::Write };
             self.pending.insert(host, (publisher.submit_request(request), self.updates.len()));
             self.updates.push(update);
         }
@@ -193,7 +213,7 @@ impl Publications {
             let kinds =
                 [&ThreatType::ALL.map(RecordKind::Threat)[..], &[RecordKind::Exception; 2][..exception_count]].concat();
             let (kind, mut detail) = (choose(random, &kinds), index.to_string());
-            if self.format.stripe_count > 1 && option_count > 1 {
+            if self.has_long_details && option_count > 1 {
                 // Every chunk names its update and its offset, so a mix of versions or of chunks is a wrong answer.
                 detail = (0..MAX_DETAIL_SIZE).map(|word_index| format!("{index}:{word_index} ")).collect();
                 detail.truncate(choose(random, &[10, 50, 51, 100, 130, MAX_DETAIL_SIZE]));

@@ -18,6 +18,8 @@ use crate::record::{MAX_DETAIL_SIZE, RECORD_HEADER_SIZE, RECORD_SIZE, Record, Re
 
 /// The stripes of a striped table.
 pub const MAX_STRIPE_COUNT: u8 = 4;
+/// The `stripe_count` of a table whose slots read the four stripes or whole records, while the link profile changes.
+pub const BOTH_STRIPE_COUNTS: u8 = MAX_STRIPE_COUNT + 1;
 const CHUNK_SIZE: usize = MAX_DETAIL_SIZE / MAX_STRIPE_COUNT as usize;
 /// The bytes at the start of a hash that a stripe omits.
 const OMITTED_SIZE: usize = 12;
@@ -39,9 +41,9 @@ impl Stripe {
         Self((stripe_count > 1).then_some(position as u8 % MAX_STRIPE_COUNT))
     }
 
-    /// Returns the stripes of a table with `stripe_count`.
+    /// Returns the stripes of a table with `stripe_count`. With [`BOTH_STRIPE_COUNTS`], the whole records are last.
     pub fn iter_all(stripe_count: u8) -> impl Iterator<Item = Self> + Clone {
-        (0..stripe_count.into()).map(move |position| Self::new(stripe_count, position))
+        (0..stripe_count).map(move |index| Self((stripe_count > 1 && index < MAX_STRIPE_COUNT).then_some(index)))
     }
 
     /// Returns the position among the stripes of its table.

@@ -43,6 +43,7 @@ pub struct Table {
     pub(crate) rows: Buffer<Row>,
     /// The trees of the whole records and then of each stripe, if there are stripes; sub-table 0 first.
     pub(crate) trees: Vec<MerkleTree>,
+    stripe_count: u8,
 }
 
 impl Table {
@@ -55,6 +56,7 @@ impl Table {
             placement: create_placement(geometry),
             rows: Buffer::new_zeroed(geometry.total_row_count()),
             trees: create_trees(geometry, Stripe::WHOLE).into(),
+            stripe_count: 1,
         }
     }
 
@@ -71,8 +73,9 @@ impl Table {
         Ok(table)
     }
 
-    /// Returns the table with `stripe_count`, which is 1 or [`MAX_STRIPE_COUNT`](crate::MAX_STRIPE_COUNT).
+    /// Returns the table with `stripe_count`, which is 1, 4 or [`BOTH_STRIPE_COUNTS`](crate::BOTH_STRIPE_COUNTS).
     pub fn with_stripes(mut self, stripe_count: u8) -> Self {
+        self.stripe_count = stripe_count;
         self.trees.truncate(SUBTABLE_COUNT);
         let stripes = Stripe::iter_all(stripe_count).filter(|&stripe| stripe != Stripe::WHOLE);
         self.trees.extend(stripes.flat_map(|stripe| create_trees(self.geometry, stripe)));
@@ -84,7 +87,7 @@ impl Table {
 
     /// Returns the number of stripes, which is 1 if slots read whole records.
     pub fn stripe_count(&self) -> u8 {
-        (self.trees.len() / SUBTABLE_COUNT - 1).max(1) as u8
+        self.stripe_count
     }
 
     /// Returns the dimensions.

@@ -10,7 +10,7 @@ use crate::merkle_tree::NodeDiff;
 use crate::parallel;
 use crate::placement::{CellId, PlacementEdit, RowSummary, Source, UndoLog, get_cell_id};
 use crate::record::{CompactRecord, RECORD_SIZE, Record, get_cell_hash};
-use crate::stripe::{STRIPE_ROW_SIZE, Stripe};
+use crate::stripe::{MAX_STRIPE_COUNT, STRIPE_ROW_SIZE, Stripe};
 use crate::table::{Table, TableError, get_subtable_rows};
 
 /// A delta with more than one entry per this many rows is written to a new table instead of producing a diff. With
@@ -63,10 +63,10 @@ impl TableDiff {
         changes.filter(move |change| change.0 == subtable).map(|change| change.1)
     }
 
-    /// Returns the size of the changed rows that workers hold.
+    /// Returns the size of the changed rows, of whole records and of each stripe.
     pub fn get_row_size(&self) -> usize {
         let stripe_sizes = self.stripes.iter().map(|stripe| stripe.rows.len() * STRIPE_ROW_SIZE);
-        if self.stripes.is_empty() { self.rows.len() * ROW_SIZE } else { stripe_sizes.sum() }
+        self.rows.len() * ROW_SIZE + stripe_sizes.sum::<usize>()
     }
 }
 
@@ -80,6 +80,7 @@ impl<const SIZE: usize> RowDiff<SIZE> {
 pub struct Applied {
     pub(crate) old_roots: Roots,
     pub(crate) new_roots: Roots,
+    stripe_count: u8,
     undo: Undo,
 }
 
@@ -127,10 +128,10 @@ impl Applied {
         })
     }
 
-    /// Returns what workers need of [`Applied::diff`], which in a striped table is only the stripes.
+    /// Returns what workers need of [`Applied::diff`], which in a table with `stripe_count` 4 is only the stripes.
     pub fn into_diff(self) -> Option<TableDiff> {
         match self.undo {
-            Undo::Patch { diff, .. } if diff.stripes.is_empty() => Some(diff),
+            Undo::Patch { diff, .. } if self.stripe_count != MAX_STRIPE_COUNT => Some(diff),
             Undo::Patch { diff, .. } => Some(TableDiff { stripes: diff.stripes, ..TableDiff::default() }),
             Undo::Replace(_) => None,
         }
@@ -156,14 +157,16 @@ impl Table {
     /// Applies `delta`, and places every record again if `seed` differs from the table's. The result depends only on
     /// the table, `delta` and `seed`. On error the table is unchanged.
     pub fn apply_delta(&mut self, delta: &Delta, seed: &Seed) -> Result<Applied, TableError> {
-        self.apply_delta_with_geometry(delta, self.geometry, seed)
+        self.apply_delta_with_layout(delta, (self.geometry, self.stripe_count()), seed)
     }
 
     /// Like [`Table::apply_delta`], and also places every record again if `geometry` differs from the table's.
-    pub fn apply_delta_with_geometry(
+    ///
+    /// Another `stripe_count` replaces the table too, and keeps the placement.
+    pub fn apply_delta_with_layout(
         &mut self,
         delta: &Delta,
-        geometry: Geometry,
+        (geometry, stripe_count): (Geometry, u8),
         seed: &Seed,
     ) -> Result<Applied, TableError> {
         let edits = self.locate_entries(delta)?;
@@ -172,16 +175,16 @@ impl Table {
         let old_roots = self.roots();
         let bulk_count =
             if self.rows.len() >= MIN_BULK_ROW_COUNT && self.record_count > 0 { BULK_ENTRY_COUNT } else { 0 };
-        let undo = if (geometry, *seed) == (self.geometry, self.seed)
+        let undo = if (geometry, stripe_count, *seed) == (self.geometry, self.stripe_count(), self.seed)
             && delta.len() <= bulk_count.max(self.rows.len() / MIN_ROWS_PER_DIFF_ENTRY)
         {
             self.patch_in_place(delta, &edits)?
         } else {
-            let successor = self.build_successor(delta, &edits, geometry, seed)?;
+            let successor = self.build_successor(delta, &edits, (geometry, stripe_count), seed)?;
             Undo::Replace(Box::new(std::mem::replace(self, successor)))
         };
         self.record_count = record_count;
-        Ok(Applied { old_roots, new_roots: self.roots(), undo })
+        Ok(Applied { old_roots, new_roots: self.roots(), stripe_count, undo })
     }
 
     /// Restores the table to its state before the [`Table::apply_delta`] that returned `applied`.
@@ -264,10 +267,10 @@ impl Table {
         &self,
         delta: &Delta,
         edits: &[Edit],
-        geometry: Geometry,
+        (geometry, stripe_count): (Geometry, u8),
         seed: &Seed,
     ) -> Result<Self, TableError> {
-        let mut successor = Self::new(geometry, *seed).with_stripes(self.stripe_count());
+        let mut successor = Self::new(geometry, *seed).with_stripes(stripe_count);
         let undo_log = if (geometry, *seed) == (self.geometry, self.seed) {
             successor.placement = self.placement.clone();
             place_edits(&mut successor.placement, edits)?

@@ -95,7 +95,10 @@ pub fn run_message(input: &[u8]) -> bool {
         HISTORY_OBJECT => check_round_trip::<HistoryObject>(bytes).is_some(),
         // The values are checked without the signature, which a mutation would break.
         ANCHORS => check_round_trip::<TrustAnchors>(bytes).is_some_and(|anchors| {
-            blindlist_protocol::messages::client::ClientLayout::new(&anchors.get_unverified_link_profile()).is_ok()
+            blindlist_protocol::messages::client::ClientLayout::new(
+                &anchors.generation.get_unverified().create_link_profile(),
+            )
+            .is_ok()
         }),
         DELEGATION => check_round_trip::<Signed<_>>(bytes).is_some_and(|signed| {
             let is_genuine = DEPLOYMENT.secrets.values().any(|secret| secret.delegation == signed);

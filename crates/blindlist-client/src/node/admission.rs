@@ -63,16 +63,21 @@ impl ClientNode {
         (self.mode, self.schedule) = (mode, Schedule::with_random_phase(earliest, interval, &mut *self.random));
     }
 
+    /// Returns whether the tick is so long that the client joins before it queries.
+    pub(super) fn has_join_phase(&self) -> bool {
+        self.link_profile().request_interval() > JOIN_INTERVAL
+    }
+
     pub(super) fn start_joining(&mut self, now: Time, reason: JoinReason) {
-        let interval = self.shared.trust.link_profile().request_interval();
+        let interval = self.profile_trust.link_profile().request_interval();
         let joining = Mode::Joining { timeout: now + JOIN_TIMEOUT, reason };
-        let mode = if interval > JOIN_INTERVAL { joining } else { Mode::Querying };
+        let mode = if self.has_join_phase() { joining } else { Mode::Querying };
         self.set_mode(mode, now, interval.min(JOIN_INTERVAL));
     }
 
     /// Returns whether the new mode has its own schedule, so that the current tick is dropped.
     pub(super) fn update_mode(&mut self, now: Time) -> bool {
-        let request_interval = self.shared.trust.link_profile().request_interval();
+        let request_interval = self.profile_trust.link_profile().request_interval();
         let is_admitted = self.links.iter().all(|link| link.get_serving_mask() != 0);
         self.is_service_full &= !is_admitted;
         if self.links.iter().any(OperatorLink::is_service_full) {
@@ -99,12 +104,13 @@ impl ClientNode {
                 || self.versions.get_dummy_version().is_some())
             && (!has_downloads || join_time >= DOWNLOAD_JOIN_TIME)
             && self.links.iter().all(OperatorLink::has_group)
+            && self.find_slot_version().is_some()
             && !self.keys.is_fetching();
         if !has_session && join_time >= HANDSHAKE_TIMEOUT && reason != JoinReason::Recovery {
             // The backoff counts from the last request, so that no gap after the timeout has the join pace.
             self.schedule_retry(now, Time(now.0.saturating_sub(JOIN_INTERVAL.as_nanos() as u64)), timeout);
         } else if is_joined && reason == JoinReason::Recovery {
-            let deadline = self.shared.trust.link_profile().deadline().min(request_interval);
+            let deadline = self.profile_trust.link_profile().deadline().min(request_interval);
             let advance = self.random.next_below((request_interval - deadline).as_nanos() as u64 + 1);
             self.links.iter_mut().for_each(|link| link.early_sequence = Some(self.sequence));
             let second_slot_time = now + (request_interval - Duration::from_nanos(advance));
@@ -122,7 +128,7 @@ impl ClientNode {
 
     /// Chooses the time of the tick after the current one, for a client that has been retrying since `start`.
     fn schedule_retry(&mut self, now: Time, start: Time, timeout: Time) {
-        let request_interval = self.shared.trust.link_profile().request_interval();
+        let request_interval = self.profile_trust.link_profile().request_interval();
         let interval = (JOIN_INTERVAL + (now - start) / JOIN_BACKOFF_DIVISOR).min(request_interval);
         (self.mode, self.schedule) = (Mode::Retrying { start, timeout }, Schedule::new(now + interval, interval));
     }
@@ -148,7 +154,7 @@ impl ClientNode {
 
     /// Sends nothing for a random time, after an operator has had no room.
     pub(super) fn start_backoff(&mut self, now: Time) {
-        let backoff = BACKOFF_TIME.max(self.shared.trust.link_profile().request_interval());
+        let backoff = BACKOFF_TIME.max(self.profile_trust.link_profile().request_interval());
         self.set_mode(Mode::Refused, now + backoff, backoff);
     }
 }

@@ -6,6 +6,7 @@ use std::time::Duration;
 use blindlist_runtime::{Now, Time, try_lock};
 
 use super::ClientNode;
+use super::profile::ProfileState;
 use crate::keys::KeyTracker;
 use crate::operator_link::OperatorLink;
 use crate::queue::{FreshVersion, Lookup, SlotOutcome};
@@ -49,6 +50,11 @@ impl ClientNode {
     pub(super) fn exchange_with_queue(&mut self, now: Time, lookup_count: usize) -> Option<Vec<Option<Lookup>>> {
         self.slots.expire_requests(now, self.links.each_ref().map(OperatorLink::get_serving_mask));
         let mut state = try_lock(&self.shared.state)?;
+        let (link_profile, is_moving) = (self.link_profile(), self.profile_state != ProfileState::Settled);
+        let has_changed = (state.link_profile.serial, state.is_moving) != (link_profile.serial, is_moving);
+        if has_changed && self.profile_state != ProfileState::Undrawn {
+            self.shared.set_link_profile(&mut state, link_profile, is_moving);
+        }
         let QueueState { queue, link_status: status, protection, filter_updates, unsaved_statements, .. } = &mut *state;
         let number = self.versions.get_fresh_version().number;
         let version = FreshVersion { number, valid_until: get_answer_expiry(&self.versions, &self.keys, number) };
@@ -115,7 +121,9 @@ impl ClientNode {
     fn create_status(&self) -> ClientStatus {
         ClientStatus {
             stream_count: self.stream_count,
-            is_connected: self.links.iter().all(OperatorLink::is_connected),
+            is_connected: self.links.iter().all(OperatorLink::is_connected) && self.is_profile_served(),
+            link_profile_serial: self.link_profile().serial,
+            tick_ms: self.link_profile().request_interval_ms,
             served_version: self.versions.get_newest_common_number(),
             operator_versions: self.links.each_ref().map(OperatorLink::get_newest_listed_number),
             operator_key_serials: self.links.each_ref().map(OperatorLink::sum_key_serials),

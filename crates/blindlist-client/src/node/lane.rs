@@ -18,7 +18,7 @@ impl ClientNode {
         self.fetcher.set_target(target.or_else(|| self.versions.select_idle_object()));
         self.links.iter().for_each(|link| self.keys.select_object(now, link));
         for directories in &mut self.directories {
-            directories.select_objects(now, self.shared.trust.link_profile(), &self.links);
+            directories.select_objects(now, self.profile_trust.link_profile(), &self.links);
         }
         let published = try_lock(&self.shared.published_directories).map(|mut pairs| std::mem::take(&mut *pairs));
         for (index, directory) in published.into_iter().flatten().flat_map(|pair| pair.into_iter().enumerate()) {
@@ -46,6 +46,9 @@ impl ClientNode {
             return;
         }
         self.fetcher.handle_chunk(source_index, body);
+        self.profiles
+            .iter_mut()
+            .for_each(|profiles| profiles.handle_chunk(&self.keys.link_trust, operator, source_index, body));
         for (directories, link) in self.directories.iter_mut().zip(&mut self.links) {
             directories.handle_chunk(now, &self.keys.link_trust, link, source_index, body);
         }

@@ -3,6 +3,7 @@
 mod admission;
 mod exchange;
 mod lane;
+mod profile;
 mod tick;
 
 use std::collections::VecDeque;
@@ -15,16 +16,18 @@ use blindlist_protocol::messages::client::ResponseStatus;
 use blindlist_protocol::messages::fragments::FragmentHeader;
 use blindlist_protocol::messages::keys::KeyAnnouncement;
 use blindlist_protocol::messages::{Fetcher, Message};
-use blindlist_protocol::{ClientConfig, ConfigError, Operator, Trust};
+use blindlist_protocol::{ClientConfig, ConfigError, Operator, ProfileListing, Trust};
 use blindlist_runtime::{Executor, Node, Now, Random, SocketIndex, Time, Transmit};
 
 use self::admission::{JoinReason, Mode};
 use self::exchange::VERSION_TIMEOUT;
+use self::profile::ProfileState;
 use self::tick::{TickState, get_first_time};
 use crate::directories::DirectoryTracker;
 use crate::keys::KeyTracker;
 use crate::operator_link::OperatorLink;
 use crate::prefilter::{ClientStore, MemoryStore};
+use crate::profiles::ProfileTracker;
 use crate::shared::Shared;
 use crate::silence::OperatorSilence;
 use crate::slots::{FrameSource, SlotTracker};
@@ -57,6 +60,10 @@ pub struct ClientNode {
     is_fetch_urgent: bool,
     pub(crate) directories: [DirectoryTracker; 2],
     keys: KeyTracker,
+    /// The client's trust with the profile of the links.
+    profile_trust: Arc<Trust>,
+    profiles: Option<Box<ProfileTracker>>,
+    profile_state: ProfileState,
     mode: Mode,
     step: TickState,
     schedule: Schedule,
@@ -155,6 +162,9 @@ impl ClientNode {
             is_fetch_urgent: false,
             directories,
             keys,
+            profile_trust: Arc::clone(&trust),
+            profiles: None,
+            profile_state: ProfileState::Undrawn,
             mode: Mode::Querying,
             step: TickState::Idle,
             schedule: Schedule::new(now.time, trust.link_profile().request_interval()),
@@ -190,6 +200,7 @@ impl ClientNode {
 
     fn restart_links(&mut self, now: Time, reason: JoinReason) {
         self.keys.restart(now);
+        self.reset_profile();
         for (link, directories) in self.links.iter_mut().zip(&mut self.directories) {
             link.restart(
                 directories.restart(now),
@@ -254,6 +265,9 @@ impl Node for ClientNode {
                     let version_number = version.map(|version| version.id().number);
                     self.links[operator.index()].record_fragment(body, version_number);
                     self.slots.handle_fragment(now.time, frame_source, body);
+                }
+                ProfileListing::KIND => {
+                    self.profiles.get_or_insert_default().handle_listing(operator, member_index, body)
                 }
                 ResponseStatus::KIND => {
                     if let Ok(status) = ResponseStatus::decode_frame(body) {

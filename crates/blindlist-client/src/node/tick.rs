@@ -1,12 +1,15 @@
 //! The request of one tick: its send times, its keys, and each frontend's copy.
 
+use std::sync::Arc;
 use std::time::Duration;
 
+use blindlist_protocol::SavedVersion;
 use blindlist_protocol::messages::client::{ClientLayout, Intent};
 use blindlist_runtime::{Now, Time, Transmit};
 
 use super::admission::{JoinReason, Mode};
 use super::exchange::VERSION_TIMEOUT;
+use super::profile::ProfileState;
 use super::{ClientNode, LOCK_RETRY_INTERVAL, MAX_ROUND_TRIP_TIME};
 use crate::operator_link::OperatorLink;
 use crate::slots::PreparedKeys;
@@ -45,7 +48,7 @@ pub(super) fn get_first_time(send_times: SendTimes) -> Time {
 impl ClientNode {
     /// Decides everything about the request of `tick` other than the rows inside its keys.
     pub(super) fn begin_tick(&mut self, now: Time, tick: u64) {
-        let link_profile = self.shared.trust.link_profile();
+        let link_profile = self.profile_trust.link_profile();
         let (tick_time, interval) = (self.schedule.get_deadline(tick), self.schedule.get_interval());
         if self.mode != Mode::Refused && now - self.last_tick_time > link_profile.get_lease_timeout()
             || now - tick_time > link_profile.get_lease_timeout()
@@ -66,7 +69,7 @@ impl ClientNode {
             link.check_members(now, intent, &mut *self.random);
         }
         self.update_version(now);
-        if self.update_mode(now) {
+        if self.update_profile(now) || self.update_mode(now) {
             return;
         }
         // Keys are ready before the send time, which is drawn before the queue is read.
@@ -75,7 +78,7 @@ impl ClientNode {
         let window = (interval / 8).min(MAX_SEND_WINDOW);
         // The wake-up latency depends on CPU load, so it moves the send time only if the keys would be late otherwise.
         let start = if now - tick_time <= lead / 2 { tick_time } else { now };
-        let link_profile = self.shared.trust.link_profile();
+        let link_profile = self.profile_trust.link_profile();
         let stagger = if self.get_intent() == Intent::Join { window } else { link_profile.get_member_stagger() };
         let mut send_times = [Time::MAX; 4];
         // A common delay would cancel in the difference of two arrival times, and leave the wake-up latencies.
@@ -87,8 +90,18 @@ impl ClientNode {
         self.step = TickState::Collecting { retry_time: now, cutoff: start + lead / 2, send_times };
     }
 
+    /// Returns the version that slots name, if both groups serve the link profile and its slots can read that table.
+    pub(super) fn find_slot_version(&self) -> Option<&Arc<SavedVersion>> {
+        let can_read =
+            |version: &SavedVersion| self.link_profile().can_read(self.trust().get_layout(version.manifest()));
+        self.versions.get_slot_version().filter(|version| self.is_profile_served() && can_read(version))
+    }
+
     pub(super) fn collect_lookups(&mut self, now: Time, cutoff: Time, send_times: SendTimes) {
-        let version = self.versions.get_slot_version().filter(|_| self.mode == Mode::Querying).cloned();
+        let version = self.find_slot_version().filter(|_| self.mode == Mode::Querying).cloned();
+        if version.is_some() {
+            self.profile_state = ProfileState::Settled;
+        }
         let may_look_up = self.versions.get_nameable().is_some() && self.keys.has_current_links();
         let lookup_count = if version.is_some() && may_look_up { self.slots.get_slot_count() } else { 0 };
         let lookups = self.exchange_with_queue(now, lookup_count);
@@ -112,7 +125,7 @@ impl ClientNode {
 
     /// Starts the request of this tick.
     fn begin_request(&mut self, now: Time) {
-        let (link_profile, intent) = (self.shared.trust.link_profile(), self.get_intent());
+        let (link_profile, intent) = (self.profile_trust.link_profile(), self.get_intent());
         self.links.iter_mut().for_each(|link| link.begin_request(now, self.sequence, intent));
         self.sequence = self.sequence.wrapping_add(1);
         self.send_times.push_back(now);
@@ -130,7 +143,7 @@ impl ClientNode {
     fn send_request(&mut self, now: Now, source_index: usize, keys: Option<&PreparedKeys>, output: &mut dyn Transmit) {
         let lane_bytes = match self.mode {
             Mode::Joining { .. } | Mode::Retrying { .. } => ClientLayout::JOIN_LANE_BYTES,
-            Mode::Querying => self.shared.trust.link_profile().client_lane_bytes as usize,
+            Mode::Querying => self.profile_trust.link_profile().client_lane_bytes as usize,
             Mode::Releasing | Mode::Refused => 0,
         };
         let (link, member_index) = (&mut self.links[source_index % 2], source_index / 2);
@@ -143,7 +156,10 @@ impl ClientNode {
         let fetcher = own.find_fetcher(operator).or_else(|| other.find_fetcher(operator));
         let fetcher = fetcher.filter(|_| !self.is_fetch_urgent || link.is_spare_lane(member_index));
         let fetcher = match self.keys.find_fetcher(operator, is_authenticated) {
-            None if is_authenticated => fetcher.or(Some(&mut self.fetcher)),
+            None if is_authenticated => {
+                let profile_fetcher = self.profiles.as_mut().and_then(|profiles| profiles.find_fetcher(operator));
+                profile_fetcher.or(fetcher).or(Some(&mut self.fetcher))
+            }
             key_fetcher => key_fetcher,
         };
         link.send_request(now, member_index, &mut *self.random, output, |writer| {

@@ -2,12 +2,14 @@
 //!
 //! Every decision here is a function of time and of received messages. None can see the queue.
 
+mod groups;
 mod member;
 mod outage;
 mod provisional;
 mod trial;
 
 use std::net::SocketAddr;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -18,6 +20,7 @@ use blindlist_protocol::messages::{Message, is_sequence_after};
 use blindlist_protocol::{Digest, Directory, DirectoryGroup, NodeId, Operator, Role, Trust};
 use blindlist_runtime::{Now, Random, Time, Transmit};
 
+use self::groups::ALL_GROUPS;
 use self::member::Member;
 use self::outage::OutageDetector;
 use self::trial::{HomeGroup, Trial};
@@ -38,7 +41,10 @@ pub(crate) struct OperatorLink {
     pub operator: Operator,
     shape: Shape,
     route: u32,
+    /// The groups of `whole_directory` whose index is in `group_indices`, which serve the client's link profile.
     directory: Arc<Directory>,
+    whole_directory: Arc<Directory>,
+    group_indices: Range<u32>,
     /// The current group's position in the directory, or `None` if a new directory no longer lists it.
     group_position: Option<usize>,
     members: Vec<Member>,
@@ -78,6 +84,8 @@ impl OperatorLink {
             operator,
             shape,
             route,
+            whole_directory: Arc::clone(&directory),
+            group_indices: ALL_GROUPS,
             directory,
             group_position: None,
             members: Vec::new(),
@@ -194,6 +202,11 @@ impl OperatorLink {
     ///
     /// A joining client draws its group again if groups were added, which would otherwise get no share of the new links.
     pub fn set_directory(&mut self, directory: Arc<Directory>) {
+        let directory = self.select_groups(directory);
+        self.use_groups(directory);
+    }
+
+    fn use_groups(&mut self, directory: Arc<Directory>) {
         self.end_trial();
         let group_index = self.group_position.map(|position| self.directory.groups[position].index);
         let is_added = |group: &DirectoryGroup| self.directory.groups.iter().all(|other| other.index != group.index);
@@ -226,6 +239,7 @@ impl OperatorLink {
 
     /// Starts again in a random group, with nothing that ties the new sessions to the previous ones.
     pub fn restart(&mut self, directory: Arc<Directory>, route: u32, random: &mut dyn Random) {
+        (self.whole_directory, self.group_indices) = (Arc::clone(&directory), ALL_GROUPS);
         (self.directory, self.route, self.group_position, self.full_group_count) = (directory, route, None, 0);
         (self.outage, self.home) = (OutageDetector::new(self.trust.link_profile()), None);
         self.join_next_group(random);

@@ -59,6 +59,7 @@ pub(crate) struct Check {
     pub filter_matches: Vec<PrefixMatch>,
     /// Whether the plan has applied the exceptions of the version that it looks up.
     pub has_applied_exceptions: bool,
+    pub start_time: Time,
     pub deadline: Time,
     /// The position in the order of submission, from when the queue has accepted the check.
     pub(super) serial: Option<u64>,
@@ -107,6 +108,7 @@ impl Check {
             filter_matches: Vec::new(),
             has_applied_exceptions: false,
             url,
+            start_time: Time(0),
             deadline,
             serial: None,
             attempt: 0,

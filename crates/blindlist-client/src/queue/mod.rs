@@ -12,6 +12,7 @@ mod slot_rate;
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
 use std::ops::Bound;
+use std::time::Duration;
 
 use blindlist_runtime::Time;
 use blindlist_table::Stripe;
@@ -93,6 +94,12 @@ impl CheckQueue {
             capacity,
             cache_capacity,
         }
+    }
+
+    /// Follows a change of the link profile. Every queued check stays, for at least `timeout` from its start.
+    pub fn set_slot_rate(&mut self, slot_rate: SlotRate, capacity: usize, timeout: Duration) {
+        (self.slot_rate, self.capacity) = (slot_rate, capacity);
+        self.checks.values_mut().for_each(|check| check.deadline = check.deadline.max(check.start_time + timeout));
     }
 
     /// Returns the number of the current version if it is fresh at `now`.

@@ -3,7 +3,7 @@
 mod filter_work;
 mod pending_reads;
 
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, OnceLock, Weak};
 use std::time::Duration;
 
@@ -24,7 +24,10 @@ use crate::{
 /// The link thread only ever tries these locks, so that no send waits for a caller.
 pub(crate) struct Shared {
     pub trust: Arc<Trust>,
-    pub timeout: Duration,
+    /// See [`ClientOptions::check_timeout`].
+    fixed_timeout: Option<Duration>,
+    /// The timeout of a new check.
+    timeout_ns: AtomicU64,
     pub has_links: bool,
     pub state: Mutex<QueueState>,
     /// The only lock of a check that the prefilter answers.
@@ -77,6 +80,10 @@ impl Notifier {
 /// What the queue's lock protects.
 pub(crate) struct QueueState {
     pub queue: CheckQueue,
+    /// The profile that the links have last chosen, or else the first.
+    pub link_profile: LinkProfile,
+    /// Whether the links are moving to the groups of a profile.
+    pub is_moving: bool,
     pub link_status: ClientStatus,
     /// The served child of the prefilter's version, if the lane cannot carry its delta and its files are overdue.
     pub large_successor: Option<Arc<SavedVersion>>,
@@ -93,12 +100,13 @@ impl Shared {
     pub fn new(trust: Arc<Trust>, store: Arc<dyn ClientStore>, options: &ClientOptions) -> Self {
         let link_profile = trust.link_profile();
         let timeout = options.check_timeout.unwrap_or_else(|| get_default_timeout(link_profile));
-        let request_count = (timeout.as_millis() / 2 / u128::from(link_profile.request_interval_ms)).clamp(1, 1 << 16);
-        let capacity = request_count as usize * usize::from(link_profile.slots_per_request);
+        let capacity = get_queue_capacity(link_profile, timeout);
         let queue = CheckQueue::new(SlotRate::new(link_profile), capacity, options.cache_capacity);
         let view = ListView::new(link_profile.slot_kind, queue.answered_version.clone()).into();
         let state = QueueState {
             queue,
+            link_profile: link_profile.clone(),
+            is_moving: false,
             link_status: ClientStatus::default(),
             large_successor: None,
             protection: ProtectionMonitor::new(link_profile, capacity),
@@ -109,7 +117,8 @@ impl Shared {
         };
         Self {
             trust,
-            timeout,
+            fixed_timeout: options.check_timeout,
+            timeout_ns: convert_timeout(timeout).into(),
             has_links: true,
             state: state.into(),
             view,
@@ -130,6 +139,25 @@ impl Shared {
             filter_loader: Notifier::default(),
             update_request: Notifier::default(),
         }
+    }
+
+    /// Returns how long a new check may take.
+    pub fn get_timeout(&self) -> Duration {
+        Duration::from_nanos(self.timeout_ns.load(Ordering::Relaxed))
+    }
+
+    /// Sizes the queue and the timeout for `link_profile`, and gives queued checks that timeout if it is longer.
+    ///
+    /// While the links `is_moving` to other groups they send no slots, so the timeout includes the time for that.
+    pub fn set_link_profile(&self, state: &mut QueueState, link_profile: &LinkProfile, is_moving: bool) {
+        let default_timeout = get_default_timeout(link_profile);
+        let capacity = get_queue_capacity(link_profile, self.fixed_timeout.unwrap_or(default_timeout));
+        let move_time = 2 * (link_profile.request_interval() + link_profile.deadline()) * is_moving.into();
+        let timeout = self.fixed_timeout.unwrap_or(default_timeout + move_time);
+        self.timeout_ns.store(convert_timeout(timeout), Ordering::Relaxed);
+        state.queue.set_slot_rate(SlotRate::new(link_profile), capacity, timeout);
+        state.protection.set_link_profile(link_profile, capacity);
+        (state.link_profile, state.is_moving) = (link_profile.clone(), is_moving);
     }
 
     /// Refuses every check from `now`, and reports that protection is off.
@@ -215,9 +243,8 @@ impl Shared {
         let checks = lock(&self.state).queue.take_unplanned_checks();
         for check in checks {
             // A job may have read its clock before the check started, when an expired version was still fresh.
-            let (now, start_time) =
-                (read_clock(), Time(check.deadline.0.saturating_sub(self.timeout.as_nanos() as u64)));
-            self.start_check(Now { time: now.time.max(start_time), ..now }, check);
+            let now = read_clock();
+            self.start_check(Now { time: now.time.max(check.start_time), ..now }, check);
         }
     }
 
@@ -229,6 +256,16 @@ impl Shared {
             view.replace_filter(Some(filter), is_updating);
         }
     }
+}
+
+fn convert_timeout(timeout: Duration) -> u64 {
+    timeout.as_nanos().try_into().unwrap_or(u64::MAX)
+}
+
+/// Returns the lookups that the slots carry in half of `timeout`.
+fn get_queue_capacity(link_profile: &LinkProfile, timeout: Duration) -> usize {
+    let request_count = (timeout.as_millis() / 2 / u128::from(link_profile.request_interval_ms)).clamp(1, 1 << 16);
+    request_count as usize * usize::from(link_profile.slots_per_request)
 }
 
 fn get_default_timeout(link_profile: &LinkProfile) -> Duration {

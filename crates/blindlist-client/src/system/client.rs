@@ -66,7 +66,8 @@ impl Client {
         let (job_sender, jobs) = mpsc::channel();
         let executor = Arc::new(WorkerExecutor { jobs: job_sender, worker: Notifier::default() });
         let (node, checker) = if options.disable_links {
-            let shared = Shared { has_links: false, ..Shared::new(store.load_trust(&trust), store, &options) };
+            let mut shared = Shared::new(store.load_trust(&trust), store, &options);
+            shared.has_links = false;
             (None, Checker::new(shared.into()))
         } else {
             let (node, checker) =

@@ -132,6 +132,11 @@ impl VersionTracker {
         }
     }
 
+    /// Takes a view of the same trust with the new profile of the links.
+    pub fn set_trust(&mut self, trust: Arc<Trust>) {
+        self.trust = trust;
+    }
+
     pub fn get_current(&self) -> Option<&Arc<SavedVersion>> {
         self.current.as_ref()
     }

@@ -115,7 +115,8 @@ impl SitePlan {
     pub(super) fn create_topology(&self) -> Option<Topology> {
         let operator = self.file.party.operator()?;
         let mut get_address = |role, index, purpose| self.get_address(NodeId::new(operator, role, index), purpose);
-        Some(create_topology(&self.spec, self.file.cells.iter().copied(), &mut get_address))
+        let topology = create_topology(&self.spec, self.file.cells.iter().copied(), &mut get_address);
+        Some(Topology { group_move: self.file.group_move, ..topology })
     }
 }
 

@@ -65,7 +65,9 @@ impl Site {
             self.write_trust_file(&plan.spec)?;
         }
         let topology = plan.create_topology();
-        topology.iter().try_for_each(|topology| topology.validate(&plan.spec.create_link_profile()))?;
+        for link_profile in self.read_link_profiles()?.iter() {
+            topology.iter().try_for_each(|topology| topology.validate(link_profile))?;
+        }
         let create_file = |(node, _)| Ok((node, adjust_file(node, self.create_node_file(plan, node)?)));
         let files = plan.iter_nodes().map(create_file).collect::<Result<Vec<_>, ApiError>>()?;
         self.write_addresses(plan)?;

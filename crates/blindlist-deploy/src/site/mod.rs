@@ -8,6 +8,7 @@ mod configure;
 mod creation;
 mod inventory;
 mod key_statements;
+mod link_profiles;
 mod node_keys;
 mod receiver;
 mod remote;
@@ -21,7 +22,9 @@ use std::net::IpAddr;
 use std::path::{Path, PathBuf};
 
 use blindlist_api::ApiError;
-use blindlist_protocol::{DeploymentSpec, NodeId, OperatorSettings, Party, Profile, Trust, TrustAnchors, WorkerLayout};
+use blindlist_protocol::{
+    DeploymentSpec, GroupMove, NodeId, OperatorSettings, Party, Profile, Trust, TrustAnchors, WorkerLayout,
+};
 use serde::{Deserialize, Serialize};
 
 pub use self::addresses::SitePlan;
@@ -58,6 +61,9 @@ pub struct SiteFile {
     /// The cells that the next directory leaves out.
     #[serde(default)]
     pub drained_cells: Vec<usize>,
+    /// How far the operator has moved its frontend groups to a new link profile.
+    #[serde(default, skip_serializing_if = "GroupMove::is_unused")]
+    pub group_move: GroupMove,
     /// Replaces fields of the settings that the publisher's spec recommends.
     #[serde(default)]
     pub settings: toml::Table,
@@ -85,6 +91,7 @@ impl SiteFile {
             expose_management: placement.expose_management,
             cells: party.operator().map_or_else(Vec::new, |_| (0..spec.cell_count).collect()),
             drained_cells: Vec::new(),
+            group_move: GroupMove::default(),
             settings: toml::Table::new(),
             worker: WorkerSection::default(),
             publisher: toml::Table::new(),

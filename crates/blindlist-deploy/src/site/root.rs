@@ -94,7 +94,7 @@ impl Site {
     /// Joins the three roots and the signed generation, which must be that of `spec`, in a new `trust.toml`.
     pub(super) fn write_trust_file(&self, spec: &DeploymentSpec) -> Result<(), ApiError> {
         let path = self.get_generation_file();
-        let anchors = TrustAnchors { roots: self.read_roots()?, generation: read_toml(&path)?, link_profile: None };
+        let anchors = TrustAnchors { roots: self.read_roots()?, generation: read_toml(&path)? };
         if *Trust::new(&anchors).map_err(|error| create_invalid_file_error(&path, error))?.generation()
             != spec.generation
         {

@@ -1,6 +1,7 @@
 //! A cluster directory: its creation, its contents and its publisher.
 
 mod control;
+mod resize;
 mod restore;
 mod seed;
 
@@ -20,6 +21,7 @@ use blindlist_server::Edit;
 use blindlist_service::ProcessState;
 use blindlist_table::Change;
 
+pub use self::resize::Resize;
 use crate::error::wrap_file_error;
 use crate::generate::write_configuration;
 use crate::layout::{ClusterFile, ClusterLayout, FORMAT_VERSION, ProcessEntry};

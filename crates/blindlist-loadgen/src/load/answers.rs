@@ -40,7 +40,7 @@ pub(super) struct VersionAnswers {
 /// The answers of a run, counted by version and by the steps in which they are correct.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(super) struct AnswerCounts {
-    /// Whether an answer may lack its least specific matches, as with stripes when their details would come too late.
+    /// Whether the last answer may lack its least specific matches, as with stripes when their details would come too late.
     #[serde(skip)]
     allows_prefix: bool,
     pub versions: BTreeMap<u64, VersionAnswers>,
@@ -74,12 +74,9 @@ impl VersionAnswers {
 }
 
 impl AnswerCounts {
-    pub fn new(is_striped: bool) -> Self {
-        Self { allows_prefix: is_striped, ..Self::default() }
-    }
-
     /// Records the result of a check for `target`. Returns the step that the answer shows to be applied, if any.
     pub fn record_outcome(&mut self, list: &SyntheticList, target: Target, outcome: &CheckOutcome) -> Option<u64> {
+        self.allows_prefix = outcome.is_striped;
         if target == Target::Unlisted {
             let is_suspected_refusal = matches!(outcome.result, CheckResult::Refused { suspected: true, .. });
             self.harmless_count += 1;
@@ -226,7 +223,7 @@ pub(super) mod tests {
         let target = Target::ChangedWithPath(0);
         let matches = create_matches(target, true);
         let count_impossible = |is_striped, matches: &[Match]| {
-            let mut counts = AnswerCounts::new(is_striped);
+            let mut counts = AnswerCounts { allows_prefix: is_striped, ..AnswerCounts::default() };
             counts.record_answer(&LIST, target, 1, matches, Duration::ZERO);
             counts.impossible_count
         };

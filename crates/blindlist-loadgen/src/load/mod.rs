@@ -103,8 +103,8 @@ pub fn run_load(options: &LoadOptions, interrupt: &AtomicBool) -> Result<LoadSum
     list.check_step(final_step)?;
     options.validate(update_count)?;
     let step = AtomicU64::new(initial_step);
-    let link_profile = config.trust.get_unverified_link_profile();
-    let mut streams = create_streams(options, link_profile.stripe_count > 1, &step)?;
+    let link_profile = config.trust.generation.get_unverified().create_link_profile();
+    let mut streams = create_streams(options, &step)?;
 
     let connect = |socket_path| {
         Updater::connect(
@@ -167,11 +167,7 @@ fn list_publications(updater: &Updater, clock: RunClock, final_step: Option<u64>
     Publications { versions: versions.collect(), final_step: final_step.unwrap_or(updater.started_step) }
 }
 
-fn create_streams<'a>(
-    options: &LoadOptions,
-    is_striped: bool,
-    step: &'a AtomicU64,
-) -> Result<Vec<GeneratedStream<'a>>, LoadError> {
+fn create_streams<'a>(options: &LoadOptions, step: &'a AtomicU64) -> Result<Vec<GeneratedStream<'a>>, LoadError> {
     let session_count = options.count_sessions();
     let stream_count = options.run.get_submit_thread_count(session_count);
     let create_stream = |stream_index: usize| {
@@ -183,7 +179,7 @@ fn create_streams<'a>(
             stream_index,
             client_count,
         )?;
-        let (list, probe_offset, answers) = (options.list, Duration::ZERO, AnswerCounts::new(is_striped));
+        let (list, probe_offset, answers) = (options.list, Duration::ZERO, AnswerCounts::default());
         Ok(GeneratedStream { list, traffic, stream_index, stream_count, step, probe_offset, answers })
     };
     (0..stream_count).map(create_stream).collect()

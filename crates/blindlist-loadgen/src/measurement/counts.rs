@@ -79,17 +79,26 @@ impl RunCounts {
     }
 
     /// Returns the slots of one process that are both sent and due within the window, whatever its sessions' phases.
+    ///
+    /// `link_profile` is the deployment's first. No slot is due while the sessions use several.
     pub fn count_due_slots(&self, link_profile: &LinkProfile) -> u64 {
-        let ready = self.samples.first().map(|sample| (Duration::ZERO, sample.sessions.active_clients));
-        let started =
-            self.samples.iter().map(|sample| (sample.offset + JOIN_ALLOWANCE, sample.sessions.started_clients));
-        let mut previous_count = 0;
-        let count_requests = |(start, session_count): (Duration, u64)| {
-            let time = self.duration.saturating_sub(start + link_profile.deadline());
-            let added_count = session_count - std::mem::replace(&mut previous_count, session_count);
-            added_count * time.div_duration_f64(link_profile.request_interval()) as u64
+        let find_profile = |sample: &Sample| sample.sessions.find_common_profile(link_profile.request_interval_ms);
+        let periods = Vec::from_iter(self.samples.chunk_by(|left, right| find_profile(left) == find_profile(right)));
+        let count_requests = |(index, samples): (usize, &&[Sample])| {
+            let tick = Duration::from_millis(find_profile(&samples[0])?.1.into());
+            let end = if index + 1 == periods.len() { self.duration } else { samples.last()?.offset };
+            let ready = (index == 0).then_some((Duration::ZERO, samples[0].sessions.active_clients));
+            let started =
+                samples.iter().map(|sample| (sample.offset + JOIN_ALLOWANCE, sample.sessions.started_clients));
+            let mut previous_count = 0;
+            let count_added = |(start, session_count): (Duration, u64)| {
+                let time = end.saturating_sub(start + link_profile.deadline());
+                let added_count = session_count - std::mem::replace(&mut previous_count, session_count);
+                added_count * time.div_duration_f64(tick) as u64
+            };
+            Some(ready.into_iter().chain(started).map(count_added).sum::<u64>())
         };
-        ready.into_iter().chain(started).map(count_requests).sum::<u64>() * u64::from(link_profile.slots_per_request)
+        periods.iter().enumerate().filter_map(count_requests).sum::<u64>() * u64::from(link_profile.slots_per_request)
     }
 
     /// Returns the offset of the first sample in which 99% of the sessions use `version` or a newer one.

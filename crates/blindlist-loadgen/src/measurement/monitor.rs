@@ -10,7 +10,7 @@ use std::time::Duration;
 use blindlist_runtime::lock;
 use rustix::time::{ClockId, clock_gettime};
 
-use super::sample::{ResultCounts, SeriesLine};
+use super::sample::{ProfileUse, ResultCounts, SeriesLine};
 use super::statistics::{Statistics, combine_counters, count_ended_slots};
 use super::{RunCounts, Sample};
 use crate::LoadError;
@@ -110,6 +110,10 @@ impl<'a> Monitor<'a> {
             totals.slots = combine_counters(totals.slots, status.slots, u64::saturating_add);
             sessions.started_clients += 1;
             sessions.connected_clients += u64::from(status.is_connected);
+            if status.link_profile_serial > 0 {
+                sessions
+                    .add_profile_use(status.link_profile_serial, ProfileUse { tick_ms: status.tick_ms, clients: 1 });
+            }
             status.version.inspect(|&version| *sessions.clients_by_version.entry(version).or_default() += 1);
         }
         sessions.active_clients = self.pool.count_active_sessions() as u64;

@@ -40,6 +40,27 @@ pub(crate) struct SessionCounts {
     pub connected_clients: u64,
     /// Those that answer from each version.
     pub clients_by_version: BTreeMap<u64, u64>,
+    /// By serial, the tick of each link profile after the first that sessions use, and their number.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub link_profiles: BTreeMap<u32, ProfileUse>,
+}
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct ProfileUse {
+    pub tick_ms: u32,
+    pub clients: u64,
+}
+
+impl SessionCounts {
+    pub fn add_profile_use(&mut self, serial: u32, ProfileUse { tick_ms, clients }: ProfileUse) {
+        self.link_profiles.entry(serial).or_insert(ProfileUse { tick_ms, clients: 0 }).clients += clients;
+    }
+
+    /// Returns the serial and the tick of the link profile of all sessions, or `None` while they use several.
+    pub fn find_common_profile(&self, first_tick_ms: u32) -> Option<(u32, u32)> {
+        let Some((&serial, usage)) = self.link_profiles.first_key_value() else { return Some((0, first_tick_ms)) };
+        (usage.clients == self.started_clients).then_some((serial, usage.tick_ms))
+    }
 }
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -92,6 +113,7 @@ impl Sample {
         for (&version, count) in &other.sessions.clients_by_version {
             *sessions.clients_by_version.entry(version).or_default() += count;
         }
+        other.sessions.link_profiles.iter().for_each(|(&serial, &usage)| sessions.add_profile_use(serial, usage));
         results.lookups += other.results.lookups;
         results.refused += other.results.refused;
         results.harmless_refused += other.results.harmless_refused;

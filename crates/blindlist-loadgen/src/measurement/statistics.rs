@@ -11,6 +11,8 @@ use crate::Milliseconds;
 
 /// How a check ended. Times are offsets from the start of the run.
 pub(crate) struct CheckOutcome {
+    /// Whether a listed answer comes from striped slots, and so may lack its least specific matches.
+    pub is_striped: bool,
     pub result: CheckResult,
     pub submitted: Duration,
     pub end: Duration,

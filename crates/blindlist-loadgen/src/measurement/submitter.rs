@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Mutex, mpsc};
 use std::time::Duration;
 
-use blindlist_client::{CallerId, CheckEvent, CheckUpdate};
+use blindlist_client::{CallerId, CheckEvent, CheckResult, CheckUpdate, Checker};
 use blindlist_runtime::{Time, lock, read_clock};
 
 use super::statistics::{CheckOutcome, Statistics, UnansweredChecks};
@@ -14,7 +14,7 @@ use crate::sessions::SessionPool;
 
 /// How soon a waiting submitter notices its stop flag.
 const MAX_WAIT: Duration = Duration::from_millis(20);
-/// A client refuses an expired check at its next tick. Past this further delay, the check counts as having no result.
+/// A client refuses an expired check at its next tick, at most a tenth of the timeout later. Past this further delay, the check counts as having no result.
 const RESULT_GRACE_PERIOD: Duration = Duration::from_secs(15);
 
 /// A check with the time and the session of its submission.
@@ -47,6 +47,7 @@ struct PendingCheck<Tag> {
     suspected: Option<Duration>,
     /// From this time on, the result counts as missing.
     result_deadline: Time,
+    checker: Checker,
 }
 
 pub(crate) struct Submitter<'a, S: CheckStream> {
@@ -65,7 +66,6 @@ impl<'a, S: CheckStream> Submitter<'a, S> {
     /// Submits each check at its offset, whatever became of earlier ones. It skips those of inactive sessions.
     pub fn run(mut self, pool: &SessionPool, stop: &AtomicBool) {
         let (sender, receiver) = mpsc::channel();
-        let grace_period = pool.link_profile().request_interval() + RESULT_GRACE_PERIOD;
         let (mut next_check, mut check_id, mut result_deadline) = (self.stream.take_check(), 0, Time::MAX);
         let mut skipped_count = 0;
         while !stop.load(Ordering::Relaxed) {
@@ -75,8 +75,11 @@ impl<'a, S: CheckStream> Submitter<'a, S> {
                     check_id += 1;
                     checker.submit_check(now, CallerId::default(), check_id, check.url.as_bytes(), &sender);
                     let submitted = self.clock.get_offset(now.time);
-                    result_deadline = now.time + checker.get_check_timeout() + grace_period;
-                    self.pending.insert(check_id, PendingCheck { check, submitted, suspected: None, result_deadline });
+                    result_deadline = now.time + checker.get_check_timeout().mul_f64(1.1) + RESULT_GRACE_PERIOD;
+                    self.pending.insert(
+                        check_id,
+                        PendingCheck { check, submitted, suspected: None, result_deadline, checker: checker.clone() },
+                    );
                 } else {
                     skipped_count += 1;
                 }
@@ -111,8 +114,10 @@ impl<'a, S: CheckStream> Submitter<'a, S> {
                 self.pending.insert(event.check_id, pending);
             }
             CheckUpdate::Final(result) => {
-                let PendingCheck { check, submitted, suspected, .. } = pending;
-                let outcome = CheckOutcome { result, submitted, end: time, suspected };
+                let PendingCheck { check, submitted, suspected, checker, .. } = pending;
+                let is_striped =
+                    matches!(result, CheckResult::Listed { .. }) && checker.get_link_profile().stripe_count > 1;
+                let outcome = CheckOutcome { result, submitted, end: time, suspected, is_striped };
                 lock(self.statistics).record_outcome(check.offset, S::is_harmless(&check.tag), &outcome);
                 self.stream.handle_outcome(check, outcome);
             }

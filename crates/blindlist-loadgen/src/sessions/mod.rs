@@ -51,7 +51,7 @@ impl SessionPool {
             options.groups.is_empty() || verified_config.retain_groups(&options.groups),
             "--groups names no group of an operator's directory",
         )?;
-        let link_profile = config.trust.get_unverified_link_profile();
+        let link_profile = config.trust.generation.get_unverified().create_link_profile();
         let filter_source = options.filter_source.clone().filter(|_| link_profile.prefilter_bits.is_some());
         check_input(
             filter_source.is_some() || link_profile.prefilter_bits.is_none(),

@@ -98,6 +98,8 @@ pub enum ObjectName {
     WholeDirectory(Operator, u32),
     /// The encoded, signed [`KeyStatement`](crate::KeyStatement) of a party with this serial.
     KeyStatement(Party, u16),
+    /// The encoded, signed [`LinkProfiles`](crate::LinkProfiles) with this serial.
+    LinkProfiles(u32),
 }
 
 impl ObjectName {

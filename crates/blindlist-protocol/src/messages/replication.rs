@@ -78,7 +78,7 @@ pub struct ReplicaReport {
 
 impl Message for ReplicaReport {
     const KIND: u8 = 64;
-    const MAX_SIZE: usize = 1034;
+    const MAX_SIZE: usize = 1039;
 }
 
 /// Sent in every tick once the sender's history has one, so that a node that has missed the restore follows it.
@@ -204,7 +204,11 @@ mod tests {
             receipt: Some(Delegated::sign(Receipt { version, incarnation: u64::MAX }, &secret)),
             snapshots: Some((u64::MAX, u64::MAX)),
             current: Some(CurrentVersion { version, age_ms: u64::MAX }),
-            layout_limits: LayoutLimits { min_leaf_count: u32::MAX, max_records_limit: Some(u64::MAX) },
+            layout_limits: LayoutLimits {
+                min_leaf_count: u32::MAX,
+                max_records_limit: Some(u64::MAX),
+                profiles_serial: u32::MAX,
+            },
         };
         assert_eq!(encode(&report).len(), ReplicaReport::MAX_SIZE);
         let ages = CreationAges { ages_ms: vec![(version, u32::MAX); crate::MAX_LIVE_VERSIONS] };

@@ -1,4 +1,4 @@
-//! The directories that a frontend passes on to its clients.
+//! The directories and link profiles that a frontend passes on to its clients.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -13,7 +13,9 @@ use super::DirectorySummary;
 pub(super) struct Directories {
     /// The operator's own directory.
     pub summary: DirectorySummary,
-    /// The lane objects of both operators' directories.
+    /// The groups of each link profile, once the publisher has signed any.
+    pub profile_listing: Option<Vec<u8>>,
+    /// The lane objects of both operators' directories, and of the link profiles.
     pub objects: BTreeMap<ObjectName, Object>,
 }
 
@@ -36,9 +38,13 @@ pub(super) fn load_directories(config: &NodeConfig, trust: &Trust, now: Now) -> 
     if let Some(peer_directory) = peer_directory {
         objects.push((ObjectName::WholeDirectory(operator.other(), peer_id.serial), encode(peer_directory)));
     }
+    let link_profiles = config.link_profiles.iter();
+    objects
+        .extend(link_profiles.map(|signed| (ObjectName::LinkProfiles(signed.get_unverified().serial), encode(signed))));
+    let profile_listing = config.link_profiles.as_ref().map(|_| encode(&config.get_profile_listing()));
     let group_index = config.node.index / u32::from(trust.link_profile().frontends_per_client);
     let has_own_group = directory.groups.iter().any(|group| group.index == group_index);
     let summary = DirectorySummary { serial: directory.serial, not_after: directory.not_after, has_own_group };
     let objects = objects.into_iter().map(|(name, bytes)| (name, Object::new(Arc::new(bytes)))).collect();
-    Ok(Directories { summary, objects })
+    Ok(Directories { summary, profile_listing, objects })
 }

@@ -1,6 +1,7 @@
 //! What a frontend reports to its operator.
 
 use blindlist_link::LinkCounters;
+use blindlist_protocol::LinkProfile;
 use blindlist_protocol::messages::control::VersionValidity;
 use blindlist_runtime::Now;
 use serde::{Deserialize, Serialize};
@@ -20,7 +21,6 @@ pub struct FrontendCounters {
     /// Slots that got a refusal.
     pub refused: u64,
     /// The slots of `refused` by reason.
-    #[serde(default)]
     pub refusals: RefusalCounters,
     /// Authenticated frames that could not be decoded.
     pub malformed_frames: u64,
@@ -89,10 +89,11 @@ pub struct FrontendReport {
     pub issue_time: Option<u64>,
     /// The directory that clients receive.
     pub directory: DirectorySummary,
+    /// The link profile that the frontend has started with.
+    pub link_profile: LinkProfile,
     /// The admitted clients. In a group that is not listed, joining ones do not count: clients with an old file pass through it.
     pub lease_count: usize,
     /// The open connections of clients without UDP. The process around the state machine sets it.
-    #[serde(default)]
     pub stream_count: usize,
     /// Those of `lease_count` that have sent slots for a deadline and present the ticket of their lease, counted once a second, or ten times per tick.
     pub confirmed_lease_count: usize,
@@ -106,7 +107,6 @@ pub struct FrontendReport {
     /// every slot is refused.
     pub spare_shard_count: i64,
     /// Whether enough of the usable workers receive the frontend's datagrams and scan, apart from a short stall.
-    #[serde(default)]
     pub has_answering_workers: bool,
     /// The node indices of the workers that are left out for wrong data.
     pub excluded_workers: Vec<usize>,
@@ -121,7 +121,6 @@ pub struct FrontendReport {
     /// Keys that went to a second worker of the pool because the first had become unusable.
     pub repeated_key_count: u64,
     /// Requests that were ignored because their session sent more than one in each tick.
-    #[serde(default)]
     pub over_rate_request_count: u64,
     /// The stores that were heard recently.
     pub responsive_store_count: usize,
@@ -132,7 +131,6 @@ pub struct FrontendReport {
     /// Dropped datagrams and handshakes on the operator's own links.
     pub links: LinkCounters,
     /// What each of those links has delivered.
-    #[serde(default)]
     pub peer_traffic: Vec<PeerTraffic>,
     /// Dropped datagrams and handshakes on the public socket.
     pub client_links: LinkCounters,
@@ -145,6 +143,7 @@ impl Frontend {
             versions: self.versions.list_versions(now.time).validities.into_iter().map(ServedVersion::from).collect(),
             issue_time: self.versions.get_issue_time(now.time),
             directory: self.directories.summary,
+            link_profile: self.keys.trust().link_profile().clone(),
             stream_count: 0,
             lease_count: match self.directories.summary.has_own_group {
                 true => self.clients.leases.count_leases(),

@@ -2,11 +2,11 @@
 
 use std::time::Duration;
 
-use blindlist_protocol::decode;
 use blindlist_protocol::messages::Message;
 use blindlist_protocol::messages::batch::SlotAddress;
 use blindlist_protocol::messages::client::{Admission, ListedVersion, ResponseStatus};
 use blindlist_protocol::messages::fragments::FragmentHeader;
+use blindlist_protocol::{ProfileListing, decode};
 use blindlist_runtime::Now;
 
 use super::Frontend;
@@ -91,6 +91,10 @@ impl Frontend {
                     Some(_) => self.counters.answered += 1,
                     None => self.counters.record_refusal(slot, &self.workers),
                 }
+            }
+            if let Some(listing) = &self.directories.profile_listing {
+                // It takes room from the lane.
+                writer.push_bytes(ProfileListing::KIND, listing);
             }
             let Some(pending) = &mut session.pending else { return };
             pending.lane.write_chunks(writer, |name| {

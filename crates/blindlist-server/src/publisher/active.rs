@@ -71,16 +71,11 @@ impl Publisher {
             unix_seconds: now.unix_seconds.min(self.secret.delegation.get_unverified().not_after),
             popular_sites: self.popular_sites.clone(),
             list_exempt_hashes: self.list_exempt_hashes,
-            store_limits: self
-                .replica
-                .peers()
-                .iter_reports()
-                .map(|(_, store, report)| (store, report.layout_limits))
-                .collect(),
+            store_limits: self.replica.list_store_limits(now),
         };
         let preparation = Arc::<Mutex<Option<Preparation>>>::default();
         let (staged_delta_file, max_lane_delta_size) =
-            (Arc::default(), self.replica.trust().link_profile().get_max_lane_delta_size());
+            (Arc::default(), self.replica.trust().get_link_profiles().get_slowest().get_max_lane_delta_size());
         self.active = Some(ActivePublication {
             id,
             parent_number: saved,

@@ -4,11 +4,11 @@ use std::sync::Arc;
 
 use blindlist_protocol::messages::replication::Ballot;
 use blindlist_protocol::{
-    ByteArray, Delegated, Digest, FilterDigests, LayoutLimits, Manifest, ManifestExtension, NodeId, NodeSecret,
-    TableLayout, Trust, VersionId,
+    ByteArray, Delegated, Digest, FilterDigests, LayoutLimits, LinkProfiles, Manifest, ManifestExtension, NodeId,
+    NodeSecret, TableLayout, Trust, VersionId,
 };
 use blindlist_runtime::Random;
-use blindlist_table::{Delta, Geometry, Metadata, PopularSites, Seed, Table, TableError, get_max_metadata_size};
+use blindlist_table::{Delta, Metadata, PopularSites, Seed, Table, TableError, get_max_metadata_size};
 
 use super::publication::{Edit, Outcome, PublishError, Request, RequestMode};
 use crate::replica::HistoryError;
@@ -100,13 +100,17 @@ impl VersionBuilder {
         }
         let (delta, counts) = table.compute_delta(edit.changes, edit.replace)?;
         let record_count = table.record_count() + counts.added - counts.removed;
-        let geometry = edit.geometry.unwrap_or(table.geometry());
-        if geometry != table.geometry() {
-            self.check_resize(geometry, record_count)?;
+        let link_profiles = self.trust.get_link_profiles();
+        let layout = match edit.geometry {
+            None if list.as_ref().is_some_and(|list| !self.is_restored(list)) => get_layout(table),
+            geometry => link_profiles.create_layout(geometry.unwrap_or(table.geometry())),
+        };
+        if edit.geometry.is_some() && layout != get_layout(table) {
+            self.check_resize(&link_profiles, layout, record_count)?;
         }
         let metadata = parent_metadata.apply_changes(&edit.metadata_changes).map_err(HistoryError::from)?;
         let size = metadata.get_encoded_size().max(edit.metadata_changes.len());
-        let max_size = get_max_metadata_size(geometry);
+        let max_size = get_max_metadata_size(layout.geometry);
         if size > max_size {
             return Err(PublishError::MetadataTooLarge { size, max_size });
         }
@@ -120,21 +124,32 @@ impl VersionBuilder {
         };
         let proposed = match list {
             _ if !is_write => None,
-            Some(list) => Some(self.stage_successor(list, &delta, geometry, metadata, &edit.metadata_changes)?),
+            Some(list) => Some(self.stage_successor(list, &delta, layout, metadata, &edit.metadata_changes)?),
             None => {
-                let table = Table::new(geometry, Seed::default()).with_stripes(self.trust.link_profile().stripe_count);
+                let table = Table::new(layout.geometry, Seed::default()).with_stripes(layout.stripe_count);
                 Some(self.stage_first_version(list, table, delta, metadata)?)
             }
         };
         Ok((outcome, proposed))
     }
 
-    fn check_resize(&self, geometry: Geometry, record_count: u64) -> Result<(), PublishError> {
-        geometry.check_record_count(record_count)?;
-        let layout = TableLayout { geometry, stripe_count: self.trust.link_profile().stripe_count };
-        self.trust.link_profile().check_layout(layout).map_err(|error| PublishError::Layout(error.to_string()))?;
+    /// Returns whether `list` is the base of a restore, whose backup may have the stripes of an earlier link profile.
+    fn is_restored(&self, list: &List) -> bool {
+        let base = list.get_manifest(list.get_base_id());
+        base.is_some_and(|base| base.get_history_serial() != u32::from(self.history_serial))
+    }
+
+    fn check_resize(
+        &self,
+        link_profiles: &LinkProfiles,
+        layout: TableLayout,
+        record_count: u64,
+    ) -> Result<(), PublishError> {
+        layout.geometry.check_record_count(record_count)?;
+        link_profiles.check_layout(layout).map_err(|error| PublishError::Layout(error.to_string()))?;
         self.store_limits.iter().try_for_each(|(store, limits)| {
-            limits.check_geometry(geometry).map_err(|error| PublishError::Layout(format!("at {store}, {error}")))
+            let result = limits.check_resize(layout.geometry, link_profiles.serial);
+            result.map_err(|error| PublishError::Layout(format!("at {store}, {error}")))
         })
     }
 
@@ -162,11 +177,11 @@ impl VersionBuilder {
         &mut self,
         list: &mut List,
         delta: &Delta,
-        geometry: Geometry,
+        layout: TableLayout,
         metadata: Metadata,
         metadata_changes: &[u8],
     ) -> Result<ProposedVersion, HistoryError> {
-        let new_sites = self.stage_delta(list, delta, geometry, &(self.list_exempt_hashes)(&metadata))?;
+        let new_sites = self.stage_delta(list, delta, layout, &(self.list_exempt_hashes)(&metadata))?;
         let (popular_sites, payload) = (&new_sites.map(|sites| sites.encode()).unwrap_or_default(), delta.as_bytes());
         let section = (!metadata.is_empty() || !metadata_changes.is_empty()).then_some(metadata_changes);
         let changes = VersionFile::compute_delta_digest(popular_sites, payload, section);
@@ -189,7 +204,7 @@ impl VersionBuilder {
         &mut self,
         list: &mut List,
         delta: &Delta,
-        geometry: Geometry,
+        layout: TableLayout,
         exempt_hashes: &[[u8; 32]],
     ) -> Result<Option<PopularSites>, HistoryError> {
         let current_sites = list.get_base_prefilter().map(|state| state.popular_sites().clone());
@@ -207,7 +222,7 @@ impl VersionBuilder {
             }
             let new_sites = current_sites.as_ref().is_some_and(|current| *current != sites).then(|| sites.clone());
             self.try_seeds(Some(list.table().seed()), |seed| {
-                list.stage_delta(delta, geometry, seed, new_sites.as_ref(), true)
+                list.stage_delta(delta, layout, seed, new_sites.as_ref(), true)
             })?;
             let is_false_match = |hash: &&[u8; 32]| list.has_prefix_collision(hash) && !contains(&sites, hash);
             additions = exempt_hashes.iter().filter(is_false_match).collect();

@@ -45,6 +45,11 @@ impl VersionPacer {
         }
     }
 
+    /// Paces the following versions for the clients of `link_profile`.
+    pub fn set_link_profile(&mut self, link_profile: &LinkProfile) {
+        self.follow_time = link_profile.get_follow_time();
+    }
+
     /// Records that the version `number` was saved `initial_age` before `now`, unless its age is known.
     pub fn record_saved_version(&mut self, number: u64, initial_age: Duration, now: Time) {
         self.save_times.entry(number).or_insert(SaveTime { time: now, initial_age });

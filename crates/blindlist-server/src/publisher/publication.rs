@@ -27,7 +27,7 @@ pub struct Edit {
     pub metadata_changes: Vec<u8>,
     /// Whether the changes depend on every record, so that the whole table must be intact.
     pub reads_whole_table: bool,
-    /// The geometry to which the table is resized.
+    /// The geometry to which the table is resized. The table then also gets the stripes of the link profiles.
     pub geometry: Option<Geometry>,
 }
 
@@ -58,10 +58,13 @@ pub struct Request {
 }
 
 impl Request {
-    /// Returns the request for a version with the same list in a table of `geometry`.
-    pub fn new_resize(geometry: Geometry, mode: RequestMode) -> Self {
-        let edit = Edit { geometry: Some(geometry), reads_whole_table: true, ..Edit::default() };
-        Self { planner: Box::new(|_, _| Ok(edit)), mode }
+    /// Returns the request for a version with the same list, in a table with the stripes of the link profiles and with
+    /// `geometry` if that is given.
+    pub fn new_resize(geometry: Option<Geometry>, mode: RequestMode) -> Self {
+        let planner = move |table: &Table, _: &Metadata| {
+            Ok(Edit { geometry: geometry.or(Some(table.geometry())), reads_whole_table: true, ..Edit::default() })
+        };
+        Self { planner: Box::new(planner), mode }
     }
 }
 

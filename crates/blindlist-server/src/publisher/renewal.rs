@@ -4,7 +4,7 @@
 
 use std::time::Duration;
 
-use blindlist_protocol::Trust;
+use blindlist_protocol::{LinkProfile, Trust};
 use blindlist_runtime::Time;
 
 /// The replication ticks in which restarted stores may start to vouch on their peers' word, without a renewal.
@@ -33,11 +33,16 @@ impl RenewalTimer {
         Self {
             debounce_interval: replication_interval * DEBOUNCE_TICKS,
             min_interval: Duration::from_millis(trust.generation().min_version_interval_ms.into()).max(MIN_INTERVAL),
-            mean_interval: trust.link_profile().request_interval() * MEAN_INTERVAL_TICKS,
+            mean_interval: trust.get_link_profiles().get_slowest().request_interval() * MEAN_INTERVAL_TICKS,
             unvouched: None,
             earliest_time: Time(0),
             refill_time: Time(0),
         }
+    }
+
+    /// Limits the following renewals for the clients of `link_profile`.
+    pub fn set_link_profile(&mut self, link_profile: &LinkProfile) {
+        self.mean_interval = link_profile.request_interval() * MEAN_INTERVAL_TICKS;
     }
 
     /// Returns whether to renew now, once. `unvouched_number` is the newest version if it lacks a vouching quorum.

@@ -10,8 +10,8 @@ use blindlist_protocol::{
     VersionId, is_successor_number,
 };
 use blindlist_table::{
-    Applied, Delta, Geometry, METADATA_SHARD_COUNT, Metadata, PopularSites, PrefilterApplied, PrefilterError,
-    PrefilterFormat, PrefilterState, ROW_SIZE, SUBTABLE_COUNT, Seed, Stripe, Table, TableDiff,
+    Applied, Delta, METADATA_SHARD_COUNT, Metadata, PopularSites, PrefilterApplied, PrefilterError, PrefilterFormat,
+    PrefilterState, ROW_SIZE, SUBTABLE_COUNT, Seed, Stripe, Table, TableDiff,
 };
 
 use super::files::{FileKind, HistoryError, VersionFile, check_field};
@@ -200,10 +200,9 @@ impl List {
         let has_lower_epoch = manifest.extension.is_some() && manifest.epoch < self.base.get_unverified().epoch;
         check_field(manifest.number, "epoch", !has_lower_epoch)?;
         let metadata = file.apply_metadata(self.get_base_metadata())?;
-        let geometry = trust.get_layout(manifest).geometry;
         self.stage_delta(
             &Delta::decode(file.payload)?,
-            geometry,
+            trust.get_layout(manifest),
             &manifest.seed.0,
             decode_popular_sites(file)?.as_ref(),
             manifest.has_typed_prefilter(),
@@ -217,12 +216,12 @@ impl List {
     pub fn stage_delta(
         &mut self,
         delta: &Delta,
-        geometry: Geometry,
+        layout: TableLayout,
         seed: &Seed,
         new_popular_sites: Option<&PopularSites>,
         has_typed_prefilter: bool,
     ) -> Result<(), HistoryError> {
-        let table = self.table.apply_delta_with_geometry(delta, geometry, seed)?;
+        let table = self.table.apply_delta_with_layout(delta, (layout.geometry, layout.stripe_count), seed)?;
         let applied = self
             .prefilter
             .as_mut()

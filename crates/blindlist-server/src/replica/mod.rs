@@ -37,10 +37,9 @@ use blindlist_protocol::messages::replication::{
 };
 use blindlist_protocol::{
     CertifiedManifest, ConfigError, Delegated, HistoryScope, LayoutLimits, Manifest, NodeConfig, NodeId, NodeSecret,
-    Operator, Receipt, Replication, Role, Trust, VersionId, decode,
+    Operator, Receipt, Replication, Role, TableLayout, Trust, VersionId, decode,
 };
 use blindlist_runtime::{Disk, ExitReason, Now, Task, Time, Transmit};
-use blindlist_table::Geometry;
 
 use self::agreement::{StoredVersions, View};
 use self::archive::Archive;
@@ -137,13 +136,14 @@ impl Replica {
     }
 
     /// Returns the geometry of the newest saved version.
-    pub fn get_saved_geometry(&self) -> Option<Geometry> {
-        Some(self.trust().get_layout(self.history().get_entry(self.get_saved_number())?.manifest()).geometry)
+    pub fn get_saved_layout(&self) -> Option<TableLayout> {
+        Some(self.trust().get_layout(self.history().get_entry(self.get_saved_number())?.manifest()))
     }
 
     /// Returns the tables that a store's operator can serve. A publisher has no limits.
     pub fn get_layout_limits(&self) -> LayoutLimits {
-        self.config.topology.as_ref().map(|topology| topology.settings.get_layout_limits()).unwrap_or_default()
+        let serial = self.trust().get_link_profiles().serial;
+        self.config.topology.as_ref().map(|topology| topology.settings.get_layout_limits(serial)).unwrap_or_default()
     }
 
     /// Adopts `secret` and `config`, unless that has a change that needs a restart.
@@ -330,9 +330,23 @@ impl Replica {
         &self.archive.history
     }
 
+    /// Returns the limits in the last report of each store. A silent one reads the present link profiles when it starts.
+    pub fn list_store_limits(&self, now: Now) -> Vec<(NodeId, LayoutLimits)> {
+        let responsive = Vec::from_iter(self.peers.iter_responsive(now).map(|(index, ..)| index));
+        let profiles_serial = self.trust().get_link_profiles().serial;
+        let stores = self.peers.iter_reports().filter(|(_, node, _)| node.role == Role::Store);
+        stores
+            .map(|(index, store, report)| match responsive.contains(&index) {
+                true => (store, report.layout_limits),
+                false => (store, LayoutLimits { profiles_serial, ..report.layout_limits }),
+            })
+            .collect()
+    }
+
     /// Returns how long clients may use the table that the saved version `number` has replaced.
     pub fn get_table_follow_time(&self, number: u64) -> Duration {
-        let (link_profile, entry) = (self.trust().link_profile(), self.history().get_entry(number));
+        let (link_profiles, entry) = (self.trust().get_link_profiles(), self.history().get_entry(number));
+        let link_profile = link_profiles.get_slowest();
         entry.map_or(link_profile.get_follow_time(), |entry| {
             link_profile.get_table_follow_time(&entry.certified.manifest)
         })
@@ -500,7 +514,7 @@ impl Replica {
             oldest_version,
             is_history_complete: self.archive.is_complete && !is_backfilling,
             is_backfilling,
-            max_records: self.get_saved_geometry().map_or(0, Geometry::max_records),
+            max_records: self.get_saved_layout().map_or(0, |layout| layout.geometry.max_records()),
             record_count: manifest.map_or(0, |manifest| manifest.record_count),
             issue_time: manifest.map(|manifest| manifest.issue_time),
             list_age_seconds: manifest.map(|manifest| now.unix_seconds.saturating_sub(manifest.issue_time)),

@@ -19,7 +19,6 @@ pub struct PeerStatus {
     /// The newest saved version that it reports, if it is responsive.
     pub saved_version: Option<u64>,
     /// Whether it is responsive, and ignored because its history is another one, or contradicts this node's.
-    #[serde(default)]
     pub has_other_history: bool,
 }
 
@@ -29,10 +28,8 @@ pub struct ReplicaStatus {
     /// The newest saved version that the data directory held at the start, or 0; `None` until it is loaded.
     pub loaded_version: Option<u64>,
     /// The serial of the last restore that the node has followed, or 0.
-    #[serde(default)]
     pub history_serial: u16,
     /// Why the node helps to save no version, although no restore is declared.
-    #[serde(default)]
     pub history_conflict: Option<HistoryConflict>,
     /// The version that the node holds durably and that is not saved yet.
     pub staged_version: Option<u64>,
@@ -41,12 +38,10 @@ pub struct ReplicaStatus {
     /// Whether the node holds every version that is within its retention.
     pub is_history_complete: bool,
     /// Whether a peer has reported retained versions that the node lacks.
-    #[serde(default)]
     pub is_backfilling: bool,
     /// The records of the newest saved version.
     pub record_count: u64,
     /// The capacity of its table.
-    #[serde(default)]
     pub max_records: u64,
     /// The Unix time at which the newest saved version was issued.
     pub issue_time: Option<u64>,
@@ -69,13 +64,11 @@ pub struct ReplicaStatus {
     /// Files that were missing, unreadable or corrupt.
     pub damaged_file_count: u64,
     /// How often the list in memory was corrupt, so that the node loaded it again.
-    #[serde(default)]
     pub table_mismatch_count: u64,
     /// Authenticated reports and downloaded objects that were malformed or wrongly signed.
     pub rejected_message_count: u64,
     /// Dropped datagrams and handshakes on the replication links.
     pub links: LinkCounters,
     /// What each of those links has delivered.
-    #[serde(default)]
     pub peer_traffic: Vec<PeerTraffic>,
 }

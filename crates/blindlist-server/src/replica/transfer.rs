@@ -121,6 +121,7 @@ fn verify_object(
                 let file;
                 (file, rest) = tail.split_at_checked(size).ok_or(HistoryError::Checksum)?;
                 let signed = VersionFile::decode_version(trust, FileKind::Delta, id, file)?.signed;
+                trust.check_table_size(signed.get_unverified())?;
                 contents.files.push(VerifiedFile { id, signed, bytes: file.to_vec(), list: None });
                 if rest.is_empty() {
                     break;
@@ -130,6 +131,7 @@ fn verify_object(
         }
         HistoryObject::Snapshot(id) => {
             let file = VersionFile::decode_version(trust, FileKind::Snapshot, id, &bytes)?;
+            trust.check_table_size(file.manifest())?;
             let list = Some(List::from_snapshot(trust, &file)?);
             contents.files.push(VerifiedFile { id, signed: file.signed, bytes, list });
         }
@@ -152,7 +154,7 @@ impl Transfer {
     /// Returns `None` if `history` lacks a certificate that names one of the versions of `name`.
     pub fn new(trust: &Trust, history: &History, name: HistoryObject, now: Time) -> Option<Self> {
         // No peer's manifest sets a size limit.
-        let geometry = trust.link_profile().get_max_geometry();
+        let geometry = trust.get_link_profiles().newest.get_max_geometry();
         let file_overhead =
             PopularSites::MAX_ENCODED_SIZE + CertifiedManifest::MAX_SIZE + get_max_metadata_size(geometry);
         let (max_size, versions) = match name {

@@ -93,18 +93,21 @@ impl SliceServer {
         let Some(specs) = summary.layout.and_then(|layout| list_slice_specs(layout, settings, 0).ok()) else {
             return Duration::ZERO;
         };
-        let (coding, table_size) = (specs[0].coding(), specs.iter().map(SliceSpec::encoded_size).sum());
-        let stripe_count = specs.len() / self.assignment.get_slice_indices(0).len();
+        let table_size = specs.iter().map(SliceSpec::encoded_size).sum();
+        let codings = specs.chunks(self.assignment.get_slice_indices(0).len()).map(|specs| specs[0].coding());
+        let stripe_count = codings.len();
         let size = match (summary.staged_row_count, self.assignment.is_pool()) {
             // A change affects one cell of a row in each stripe.
-            (Some(row_count), true) => stripe_count * row_count * (coding.stripe().cell_size() + ROW_CHANGE_OVERHEAD),
+            (Some(row_count), true) => {
+                row_count * codings.map(|coding| coding.stripe().cell_size() + ROW_CHANGE_OVERHEAD).sum::<usize>()
+            }
             (None, true) => {
                 // Only the nodes of one tree are within the overhead.
                 let node_share = (stripe_count - 1) as f64 * NODE_SIZE as f64 / ROW_SIZE as f64;
                 (table_size as f64 * (summary.density + COMPRESSION_OVERHEAD + node_share)) as usize
             }
             // Parity does not compress. Indices and Merkle nodes can double the size of its patch.
-            (Some(row_count), false) => 2 * stripe_count * row_count * coding.get_width(0),
+            (Some(row_count), false) => 2 * row_count * codings.map(|coding| coding.get_width(0)).sum::<usize>(),
             (None, false) => table_size,
         };
         let object_count = if summary.staged_row_count.is_none() { specs.len() } else { 1 };

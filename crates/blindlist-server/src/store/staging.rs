@@ -40,14 +40,13 @@ struct Replacement {
     version: VersionId,
 }
 
-/// Returns false if the staged version resizes the table beyond what the operator's configuration allows.
+/// Returns false if the staged version changes the layout beyond what the operator's configuration allows.
 fn is_within_limits(replica: &Replica) -> bool {
-    let new_geometry = replica
-        .summary()
-        .layout
-        .map(|layout| layout.geometry)
-        .filter(|&geometry| Some(geometry) != replica.get_saved_geometry());
-    new_geometry.is_none_or(|geometry| replica.get_layout_limits().check_geometry(geometry).is_ok())
+    let new_layout = replica.summary().layout.filter(|&layout| Some(layout) != replica.get_saved_layout());
+    new_layout.is_none_or(|layout| {
+        replica.get_layout_limits().check_geometry(layout.geometry).is_ok()
+            && replica.trust().get_link_profiles().check_layout(layout).is_ok()
+    })
 }
 
 pub(super) struct StagingTracker {

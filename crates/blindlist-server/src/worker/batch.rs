@@ -31,7 +31,10 @@ pub(super) struct Answer {
 /// The keys of one slot. The link thread prepares it, because all scan threads wait for the work between two steps.
 pub(super) struct Query {
     pub priority: u8,
+    /// The position of the slot's stripe among those of the version's table.
     pub stripe_index: usize,
+    /// That of the frontend's group.
+    pub format: SlotFormat,
     pub version: Arc<VersionSlices>,
     /// The key of each sub-table that the worker scans.
     pub keys: Vec<u8>,
@@ -42,21 +45,20 @@ pub(super) struct Query {
 /// What all batches of a worker have in common.
 pub(super) struct ScanContext {
     pub scanner: Scanner,
-    pub format: SlotFormat,
     /// The sub-table of each slice of one stripe.
     pub subtables: Vec<usize>,
 }
 
 impl ScanContext {
     /// `specs` are the slices of all stripes of any table.
-    pub fn new(scanner: Scanner, format: SlotFormat, specs: &[SliceSpec]) -> Self {
-        let subtables = specs[..specs.len() / usize::from(format.stripe_count)].iter().map(SliceSpec::subtable);
-        Self { scanner, format, subtables: subtables.collect() }
+    pub fn new(scanner: Scanner, specs: &[SliceSpec]) -> Self {
+        let first_specs = specs.iter().take_while(|spec| spec.coding().stripe() == specs[0].coding().stripe());
+        Self { scanner, subtables: first_specs.map(SliceSpec::subtable).collect() }
     }
 
     /// Returns where the answer from the slice of `spec` belongs: several slices form a share, and one is the answer.
-    fn get_answer_range(&self, spec: SliceSpec) -> Range<usize> {
-        let start = if self.subtables.len() == 1 { 0 } else { self.format.get_share_range(spec.subtable()).start };
+    fn get_answer_range(&self, format: SlotFormat, spec: SliceSpec) -> Range<usize> {
+        let start = if self.subtables.len() == 1 { 0 } else { format.get_share_range(spec.subtable()).start };
         start..start + spec.coding().slice_answer_size()
     }
 }
@@ -113,12 +115,15 @@ impl Batch {
             let runs = runs.iter_mut().map(|VersionRun { version, queries, key_buffer, .. }| {
                 let spec = version.table.format.specs[slice_index];
                 let key_size = get_key_size(spec.coding().geometry().row_count());
-                let (key_start, range) = (key_index * key_size, context.get_answer_range(spec));
+                let key_start = key_index * key_size;
                 key_buffer.clear();
                 queries
                     .iter()
                     .for_each(|(query, _)| key_buffer.extend_from_slice(&query.keys[key_start..][..key_size]));
-                let answers = queries.iter_mut().map(|(query, _)| &mut query.answer.bytes[range.clone()]).collect();
+                let answers = queries
+                    .iter_mut()
+                    .map(|(query, _)| &mut query.answer.bytes[context.get_answer_range(query.format, spec)])
+                    .collect();
                 KeyRun { version, keys: key_buffer, answers }
             });
             scan_slice(&context.scanner, slice_index, runs.collect());

@@ -1,6 +1,6 @@
 //! The path of a key through a worker: de-duplication, the hand-over to the scan job and the answer queues.
 
-use std::collections::{BTreeMap, HashMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -9,7 +9,8 @@ use blindlist_dpf::get_key_size;
 use blindlist_protocol::messages::batch::{BatchLayout, KeyHeader};
 use blindlist_protocol::{ConfigError, LinkProfile, OperatorSettings, SlotFormat, VersionKey};
 use blindlist_runtime::{Executor, Time};
-use blindlist_scan::SliceSpec;
+use blindlist_scan::{Backend, Coding, SliceSpec};
+use blindlist_table::Stripe;
 use serde::{Deserialize, Serialize};
 use zerocopy::FromBytes;
 
@@ -30,7 +31,6 @@ pub struct EvaluatorCounters {
     /// Keys for a version that the worker does not hold.
     pub unknown_version: u64,
     /// Keys for a slot that the other member of the group has sent with other keys.
-    #[serde(default)]
     pub conflicting: u64,
     /// Keys and answers that were dropped because they could no longer be on time.
     pub expired: u64,
@@ -49,6 +49,9 @@ struct GroupLinks {
 pub(super) struct Evaluator {
     job: Arc<ScanJob>,
     subtables: Range<usize>,
+    backend: Backend,
+    /// That of a table with any stripes.
+    coding: Coding,
     /// The queries that have not been handed to the job.
     arrivals: Vec<Query>,
     /// Whether the job ran after the last hand-over.
@@ -79,6 +82,8 @@ impl Evaluator {
         let format = link_profile.get_slot_format();
         Ok(Self {
             subtables: specs[0].subtable()..specs[specs.len() - 1].subtable() + 1,
+            backend: options.backend,
+            coding: specs[0].coding(),
             arrivals: Vec::new(),
             is_busy: false,
             load: LoadControl::new(
@@ -87,7 +92,7 @@ impl Evaluator {
                 format.stripe_count.into(),
                 options.backend.get_block_key_count(&specs[0].coding()),
             ),
-            job: ScanJob::new(Rotation::new(ScanContext::new(options.scanner, format, &specs)), executor),
+            job: ScanJob::new(Rotation::new(ScanContext::new(options.scanner, &specs)), executor),
             groups: BTreeMap::new(),
             group_indices: BTreeMap::new(),
             seen_tags: Default::default(),
@@ -112,6 +117,10 @@ impl Evaluator {
             let member_delay = self.batch_interval + link_profile.get_member_stagger();
             self.groups.insert(*group_index, GroupLinks { format, layout: *layout, member_delay, queues });
         }
+        let stripe_counts = BTreeSet::from_iter(self.groups.values().map(|group| group.format.stripe_count));
+        let stripe_count: u8 = stripe_counts.into_iter().sum();
+        let block_key_count = self.backend.get_block_key_count(&self.coding.with_stripe(Stripe::new(stripe_count, 0)));
+        self.load.set_stripe_count(stripe_count.into(), block_key_count);
         self.group_indices = links.iter().map(|link| (link.get_node_index(), link.group_index)).collect();
     }
 
@@ -132,7 +141,12 @@ impl Evaluator {
         let GroupLinks { format, layout, .. } = &self.groups[&group_index];
         let frame = KeyHeader::ref_from_prefix(body).ok().filter(|(_, keys)| keys.len() == layout.keys_size);
         let (header, keys) = frame.ok_or(MalformedFrame)?;
-        let Some(version) = find_version(header.version) else {
+        let stripe = format.get_stripe(header.address.sequence.get(), header.address.slot_index.get());
+        let readable = find_version(header.version).and_then(|version| {
+            let stripe_index = version.table.format.find_stripe_index(stripe)?;
+            (version.table.format.get_geometry().depth() <= format.max_depth).then_some((version, stripe_index))
+        });
+        let Some((version, stripe_index)) = readable else {
             self.counters.unknown_version += 1;
             return Ok(());
         };
@@ -154,7 +168,8 @@ impl Evaluator {
         self.load.record_arrivals(1);
         self.arrivals.push(Query {
             priority: header.priority,
-            stripe_index: format.get_stripe(address.sequence.get(), address.slot_index.get()).index(),
+            stripe_index,
+            format: *format,
             version: Arc::clone(version),
             keys: subtable_keys,
             answer: Answer { destination, bytes: vec![0; layout.answer_size] },

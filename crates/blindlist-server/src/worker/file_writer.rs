@@ -62,7 +62,8 @@ impl FileWriter {
         self.task = Some(Task::spawn(&*self.executor, move || match contents {
             FileContents::Slice { manifest, slice_index, part } => {
                 files.save_slice_part(&manifest, slice_index, &part)?;
-                Ok((slice_index + 1 == files.formats.count_slices()).then(|| StoredTable::new(manifest.compute_id())))
+                Ok((slice_index + 1 == files.formats.count_slices(Some(&manifest)))
+                    .then(|| StoredTable::new(manifest.compute_id())))
             }
             FileContents::Patches { stored, manifest, difference } => {
                 files.save_patches(stored, &manifest, &difference).map(Some)

@@ -41,7 +41,7 @@ use crate::keys::{KeyStatus, NodeKeys};
 use crate::operator_links::{OperatorLinks, Peer, list_batch_links};
 use crate::peer_errors::MalformedFrame;
 use crate::peer_traffic::{PeerTraffic, list_peer_traffic};
-use crate::{Resources, StartError, create_batch_layout};
+use crate::{Resources, StartError, create_batch_layout, list_slice_specs};
 
 /// How a worker scans.
 pub struct WorkerOptions {
@@ -75,7 +75,6 @@ pub struct WorkerReport {
     /// and 0 while the scan stalls.
     pub speed: u32,
     /// The time that the scan needs for the keys that it has.
-    #[serde(default)]
     pub backlog_ms: u32,
     /// What became of the keys.
     pub keys: EvaluatorCounters,
@@ -86,7 +85,6 @@ pub struct WorkerReport {
     /// Dropped datagrams and handshakes.
     pub links: LinkCounters,
     /// What each link has delivered.
-    #[serde(default)]
     pub peer_traffic: Vec<PeerTraffic>,
 }
 
@@ -111,13 +109,13 @@ impl Worker {
         owner_file::check_owner(&*resources.disk, &config.trust)?;
         let keys = NodeKeys::open(config, Role::Worker, &secret, &resources, now)?;
         let trust = keys.trust().clone();
-        let link_profile = trust.link_profile();
+        let link_profile = &trust.get_link_profiles().newest.clone();
         let settings = &config.get_cell_settings()?;
         let (_, worker_index) = config.get_cell()?;
         let control_shape = ControlShapes::new(settings)?.worker_to_store;
         let layout = create_batch_layout(link_profile, settings)?;
-        let formats = TableFormats::new(options.backend, Arc::clone(&trust), settings, worker_index)?;
-        let specs = formats.max_format.specs.clone();
+        let formats = TableFormats::new(options.backend, Arc::clone(&trust), settings, worker_index);
+        let specs = list_slice_specs(formats.get_max_layout(), settings, worker_index)?;
         let files = TableFiles::new(resources.disk, &config.trust, settings, worker_index, formats);
         let writer = FileWriter::new(files, resources.disk_executor);
         let mut worker = Self {

@@ -17,6 +17,8 @@ use super::queue::select_queries;
 pub(super) struct AdmissionLimits {
     /// 1 or 2.
     pub batch_count: usize,
+    /// The stripes that the slots of all frontend groups read.
+    pub stripe_count: usize,
     /// The most queries of a batch, with the padding of each version's last vector.
     pub max_active_count: usize,
     /// When a query that joins now is expected to be answered.
@@ -113,7 +115,7 @@ impl Rotation {
         let is_selected =
             select_queries(self.waiting.iter().map(|query| (get_deadline(query), query.priority)), count_completions);
         let mut queries: Vec<_> = std::mem::take(&mut self.waiting).into_iter().zip(is_selected).collect();
-        let (mut admitted_count, stripe_count) = (0, usize::from(self.context.format.stripe_count));
+        let (mut admitted_count, stripe_count) = (0, limits.stripe_count);
         // An equal share gives each stripe whole blocks of keys. The room that one stripe leaves then goes to the others.
         for is_stripe_limit in [true, false].into_iter().take(stripe_count) {
             let max_count = limits.max_active_count / if is_stripe_limit { stripe_count } else { 1 };

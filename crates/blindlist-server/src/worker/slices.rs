@@ -9,7 +9,7 @@ use blindlist_protocol::messages::control::{HighestVersion, SliceAssignment};
 use blindlist_protocol::messages::{Fetcher, ObjectName};
 use blindlist_protocol::{OperatorSettings, Trust, VersionId, VersionKey};
 use blindlist_runtime::{Executor, Task, Time};
-use blindlist_scan::{Slice, SliceSpec};
+use blindlist_scan::Slice;
 
 use super::assignments::Assignments;
 use super::file_writer::FileWriter;
@@ -29,6 +29,8 @@ const TIMEOUT_TICKS: u32 = 10;
 struct PartialTable {
     version: VersionId,
     slices: Vec<Slice>,
+    /// The slices of the whole table. It is an estimate until the first one brings the manifest.
+    slice_count: usize,
 }
 
 /// What a downloaded object has yielded.
@@ -215,7 +217,7 @@ impl SliceSet {
             |&target: &VersionId| self.select_patches(target).is_none() && self.can_download_table(target, assigned);
         let target = missing.into_iter().find(needs_table);
         let is_useful = |partial: &PartialTable, target| {
-            let is_last_slice = partial.slices.len() + 1 == self.maintenance.writer.files.formats.count_slices();
+            let is_last_slice = partial.slices.len() + 1 == partial.slice_count;
             (partial.version == target || self.assignments.has_patches(partial.version, target))
                 && (self.assignments.has_slices(partial.version) || is_last_slice && !is_slice_stalled)
         };
@@ -229,7 +231,8 @@ impl SliceSet {
         }
         if let Some(version) = target.filter(|_| !is_kept) {
             self.held.evict_table(assigned);
-            self.partial = Some(PartialTable { version, slices: Vec::new() });
+            let slice_count = self.maintenance.writer.files.formats.count_slices(None);
+            self.partial = Some(PartialTable { version, slices: Vec::new(), slice_count });
         }
         let name = self
             .partial
@@ -239,12 +242,11 @@ impl SliceSet {
     }
 
     fn set_target(&mut self, now: Time, is_patch: bool, name: Option<ObjectName>) {
-        let specs = &self.maintenance.writer.files.formats.max_format.specs;
-        let max_size = MAX_PATCH_COUNT * specs.iter().map(SliceSpec::max_patch_size).sum::<usize>();
+        let get_max_size = || MAX_PATCH_COUNT * self.maintenance.writer.files.formats.get_max_patch_size();
         let transfer = if is_patch { &mut self.patch_transfer } else { &mut self.slice_transfer };
         if transfer.fetcher.get_name() != name {
             let previous = mem::replace(transfer, Transfer { fetcher: Fetcher::default(), last_progress: now });
-            transfer.fetcher.set_target(name.map(|name| (name, max_size)));
+            transfer.fetcher.set_target(name.map(|name| (name, get_max_size())));
             if previous.fetcher.get_missing_size() > 0 {
                 drop_in_job(&*self.executor, previous);
             }
@@ -323,7 +325,8 @@ impl SliceSet {
         let formats = &self.maintenance.writer.files.formats;
         let partial = self.partial.as_mut().expect("the partial table is not replaced while its slice is built");
         partial.slices.push(slice);
-        if let Some(complete) = self.partial.take_if(|partial| partial.slices.len() == formats.count_slices()) {
+        partial.slice_count = formats.count_slices(label.manifest.as_ref());
+        if let Some(complete) = self.partial.take_if(|partial| partial.slices.len() == partial.slice_count) {
             self.held.insert_version(VersionSlices::create_table(
                 formats.describe_slices(&complete.slices),
                 label,

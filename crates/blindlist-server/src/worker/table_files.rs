@@ -181,17 +181,19 @@ impl TableFiles {
     }
 
     fn load_base(&self, names: &BTreeSet<String>) -> io::Result<Option<(VersionLabel, Vec<Slice>)>> {
-        let slice_count = self.formats.count_slices();
-        let is_complete = |stem: &&str| (0..slice_count).all(|index| names.contains(&get_slice_name(stem, index)));
-        if let Some(stem) = names.iter().filter_map(|name| name.strip_suffix(".slice0")).rfind(is_complete) {
+        for stem in names.iter().filter_map(|name| name.strip_suffix(".slice0")).rev() {
             let load_slice = |slice_index| {
                 self.read_object(&get_slice_name(stem, slice_index), |object| {
                     Ok((self.formats.read_slice(slice_index, &object)?, object.manifest))
                 })
             };
-            let (slices, mut manifests): (Vec<_>, Vec<_>) =
-                (0..slice_count).map(load_slice).collect::<io::Result<_>>()?;
-            return Ok(Some((VersionLabel::new(manifests.swap_remove(0)), slices)));
+            let (first, manifest) = load_slice(0)?;
+            let other_indices = 1..self.formats.count_slices(Some(&manifest));
+            if other_indices.clone().all(|index| names.contains(&get_slice_name(stem, index))) {
+                let others = other_indices.map(|index| load_slice(index).map(|(slice, _)| slice));
+                let slices = [Ok(first)].into_iter().chain(others).collect::<io::Result<_>>()?;
+                return Ok(Some((VersionLabel::new(manifest), slices)));
+            }
         }
         let load_format_1 = |id, body: &[u8]| {
             let TableFormat { backend, specs, .. } = self.formats.create_format(None)?;
@@ -211,7 +213,7 @@ impl TableFiles {
             let _ = self.remove_files(is_new_base);
             return Err(error);
         }
-        if slice_index + 1 < self.formats.count_slices() {
+        if slice_index + 1 < self.formats.count_slices(Some(manifest)) {
             Ok(())
         } else {
             self.remove_files(|name| !is_new_base(name))

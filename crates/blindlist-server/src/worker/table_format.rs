@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use blindlist_protocol::{ConfigError, Manifest, OperatorSettings, TableLayout, Trust};
 use blindlist_scan::{Backend, Slice, SliceError, SliceSpec};
-use blindlist_table::{Geometry, Node};
+use blindlist_table::{BOTH_STRIPE_COUNTS, Geometry, Node, Stripe};
 use lz4_flex::frame::FrameDecoder;
 
 use super::verification::verify_leaves;
@@ -35,34 +35,39 @@ pub(super) struct TableFormats {
     trust: Arc<Trust>,
     settings: OperatorSettings,
     worker_index: usize,
-    /// The format of the largest table that the link profile allows. Every table has as many slices.
-    pub max_format: TableFormat,
+    backend: Backend,
 }
 
 impl TableFormats {
-    pub fn new(
-        backend: Backend,
-        trust: Arc<Trust>,
-        settings: &OperatorSettings,
-        worker_index: usize,
-    ) -> Result<Self, ConfigError> {
-        let link_profile = trust.link_profile();
-        let layout = TableLayout { geometry: link_profile.get_max_geometry(), stripe_count: link_profile.stripe_count };
-        let specs = list_slice_specs(layout, settings, worker_index)?;
-        let max_format = TableFormat { backend, specs, has_whole_rows: settings.get_assignment().is_pool() };
-        Ok(Self { trust, settings: settings.clone(), worker_index, max_format })
+    pub fn new(backend: Backend, trust: Arc<Trust>, settings: &OperatorSettings, worker_index: usize) -> Self {
+        Self { trust, settings: settings.clone(), worker_index, backend }
     }
 
-    pub fn count_slices(&self) -> usize {
-        self.max_format.specs.len()
+    /// Returns the slices of the table of `manifest`, or without one those of a table for the link profiles.
+    pub fn count_slices(&self, manifest: Option<&Manifest>) -> usize {
+        let layout = manifest.map_or_else(|| self.get_max_layout(), |manifest| self.trust.get_layout(manifest));
+        usize::from(layout.stripe_count) * self.settings.get_assignment().get_slice_indices(self.worker_index).len()
+    }
+
+    /// Returns the size limit of the patches from one version to the next, whatever stripes the table has.
+    pub fn get_max_patch_size(&self) -> usize {
+        let layout = TableLayout { stripe_count: BOTH_STRIPE_COUNTS, ..self.get_max_layout() };
+        let specs = list_slice_specs(layout, &self.settings, self.worker_index).unwrap_or_default();
+        specs.iter().map(SliceSpec::max_patch_size).sum()
+    }
+
+    /// Returns the layout of the largest table that the link profiles allow.
+    pub fn get_max_layout(&self) -> TableLayout {
+        let link_profiles = self.trust.get_link_profiles();
+        link_profiles.create_layout(link_profiles.newest.get_max_geometry())
     }
 
     /// Returns the format of the table of `manifest`, or without one that of the deployment's first table.
     pub fn create_format(&self, manifest: Option<&Manifest>) -> Result<TableFormat, TableError> {
         let initial_layout = self.trust.generation().get_initial_layout()?;
         let layout = manifest.map_or(initial_layout, |manifest| self.trust.get_layout(manifest));
-        self.trust.link_profile().check_layout(layout)?;
-        Ok(TableFormat { specs: list_slice_specs(layout, &self.settings, self.worker_index)?, ..self.max_format })
+        manifest.iter().try_for_each(|manifest| self.trust.check_table_size(manifest)).map_err(ConfigError::from)?;
+        Ok(self.describe_specs(list_slice_specs(layout, &self.settings, self.worker_index)?))
     }
 
     /// Returns the verified slice at `slice_index`, which is the only part of `object`.
@@ -78,7 +83,11 @@ impl TableFormats {
 
     /// Returns the format of the table that consists of `slices`.
     pub fn describe_slices(&self, slices: &[Slice]) -> TableFormat {
-        TableFormat { specs: slices.iter().map(Slice::spec).collect(), ..self.max_format }
+        self.describe_specs(slices.iter().map(Slice::spec).collect())
+    }
+
+    fn describe_specs(&self, specs: Vec<SliceSpec>) -> TableFormat {
+        TableFormat { backend: self.backend, specs, has_whole_rows: self.settings.get_assignment().is_pool() }
     }
 }
 
@@ -94,6 +103,14 @@ pub(super) struct TableFormat {
 impl TableFormat {
     pub fn get_geometry(&self) -> Geometry {
         self.specs[0].coding().geometry()
+    }
+
+    /// Returns the position of `stripe` among the table's stripes, if it has that one.
+    pub fn find_stripe_index(&self, stripe: Stripe) -> Option<usize> {
+        let get_stripe = |spec: &SliceSpec| spec.coding().stripe();
+        self.specs
+            .chunk_by(|left, right| get_stripe(left) == get_stripe(right))
+            .position(|specs| get_stripe(&specs[0]) == stripe)
     }
 
     /// Runs `is_valid` with the root that `manifest` has for the slice, if slices of this format can be verified.

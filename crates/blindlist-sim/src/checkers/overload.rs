@@ -32,7 +32,8 @@ pub(crate) fn check_queues(cluster: &Cluster, workload: &Workload) -> Result<(),
             ));
         }
         let Some(check) = oldest_check else { continue };
-        let deadline = (check.submit_time + client.checker.get_check_timeout()).max(running_since);
+        let deadline =
+            (check.submit_time + client.max_check_timeout.max(client.checker.get_check_timeout())).max(running_since);
         if cluster.get_time() > deadline + link_profile.request_interval() + EXPIRY_SLACK {
             let age = cluster.get_time() - check.submit_time;
             return Err(format!("{} has no result for {} after {age:?}", cluster.get_name(host), check.url));

@@ -1,6 +1,7 @@
 //! A cluster with its workload, its faults and its checkers, advanced in steps.
 
 mod keys;
+mod profile_change;
 mod restore;
 mod step;
 
@@ -48,6 +49,7 @@ pub struct Simulation {
     /// The last time at which the clients were overloaded.
     overload_time: Option<Time>,
     reflected_byte_count: u64,
+    profile_change: Option<profile_change::ChangeStep>,
     statistics: Statistics,
 }
 
@@ -74,6 +76,7 @@ impl Simulation {
             awaited_results: BTreeMap::new(),
             overload_time: None,
             reflected_byte_count: 0,
+            profile_change: None,
             statistics: Statistics::default(),
             cluster,
         }
@@ -252,6 +255,7 @@ impl Simulation {
                 !simulation.injector.has_abandoned_mirror(&simulation.cluster)
             })?;
         }
+        self.wait_for_profile_change()?;
         self.wait_for_recovery()?;
         self.publish_update()?;
         // A store learns of a file whose certificate arrived after its start only at the next start.

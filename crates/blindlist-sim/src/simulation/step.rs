@@ -37,6 +37,7 @@ impl Simulation {
             }
         }
         self.injector.run_step(&mut self.cluster);
+        self.advance_profile_change();
         Ok(())
     }
 

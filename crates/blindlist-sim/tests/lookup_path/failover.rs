@@ -325,7 +325,9 @@ fn client_that_wakes_before_its_lease_expires_gets_one_response_in_each_tick() {
 /// Returns the frontend of operator A that responds to the first client, in a group of one.
 fn find_frontend(cluster: &mut Cluster) -> HostId {
     let responses = observe_responses(cluster, cluster.get_host(Operator::A, Role::Frontend, 0));
-    cluster.world.run_for(cluster.deployment.trust.get_unverified_link_profile().request_interval());
+    cluster
+        .world
+        .run_for(cluster.deployment.trust.generation.get_unverified().create_link_profile().request_interval());
     cluster.get_host(Operator::A, Role::Frontend, usize::from(responses.try_recv().is_err()))
 }
 

@@ -9,6 +9,7 @@ mod malicious;
 mod planted;
 mod pool;
 mod privacy;
+mod profile_change;
 mod provisional_sessions;
 mod resizes;
 mod restores;

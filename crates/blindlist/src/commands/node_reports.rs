@@ -9,7 +9,7 @@ use blindlist_deploy::reports::StatusReport;
 use blindlist_deploy::site::Site;
 #[cfg(feature = "tools")]
 use blindlist_launcher::LocalCluster;
-use blindlist_protocol::{DeploymentSpec, NodeId};
+use blindlist_protocol::{DeploymentSpec, NodeId, ProfileListing};
 
 pub const POLL_INTERVAL: Duration = Duration::from_millis(250);
 
@@ -23,6 +23,8 @@ pub struct NodeReport {
 pub struct NodeReports {
     pub spec: DeploymentSpec,
     pub nodes: Vec<NodeReport>,
+    /// On a site, what its files say about the link profiles.
+    pub profile_listing: Option<ProfileListing>,
     /// Whether the directory is a cluster without a placement.
     pub is_loopback_cluster: bool,
 }
@@ -39,7 +41,12 @@ impl NodeReports {
                 let host = process.host.unwrap_or_else(|| "localhost".into());
                 Some(NodeReport { node: process.name.get_node()?, host, report: process.report })
             });
-            return Ok(Self { spec: cluster.read_spec()?, nodes: nodes.collect(), is_loopback_cluster });
+            return Ok(Self {
+                spec: cluster.read_spec()?,
+                nodes: nodes.collect(),
+                profile_listing: None,
+                is_loopback_cluster,
+            });
         }
         let site = Site::new(directory);
         let missing = if cfg!(feature = "tools") { "neither site.toml nor cluster.toml" } else { "no site.toml" };
@@ -50,7 +57,8 @@ impl NodeReports {
             .iter_nodes()
             .map(|(node, host)| NodeReport { node, host: host.to_owned(), report: reports.remove(&node) })
             .collect();
-        Ok(Self { spec: plan.spec, nodes, is_loopback_cluster: false })
+        let profile_listing = Some(site.read_link_profiles()?.create_listing(plan.file.group_move));
+        Ok(Self { spec: plan.spec, nodes, profile_listing, is_loopback_cluster: false })
     }
 
     pub fn create_checker(&self) -> RestartChecker {

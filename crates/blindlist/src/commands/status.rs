@@ -42,6 +42,8 @@ struct NodeStatus {
     host: String,
     is_safe_to_restart: bool,
     restart_obstacle: Option<String>,
+    /// Whether the node runs other link profiles than the site has.
+    is_outdated: bool,
     report: Option<StatusReport>,
 }
 
@@ -71,7 +73,11 @@ fn create_overview(arguments: &Arguments) -> Result<Overview> {
     let selected = arguments.selection.resolve(&reports.list_hosts())?;
     let create_status = |NodeReport { node, host, report }| {
         let restart_obstacle = checker.check_restart_safety(&BTreeSet::from([node]));
+        let loaded = Option::as_ref(&report).and_then(|report: &StatusReport| report.details.process.as_server());
         NodeStatus {
+            is_outdated: loaded
+                .zip(reports.profile_listing)
+                .is_some_and(|(server, expected)| server.link_profiles != expected),
             node,
             name: node.into(),
             host,
@@ -105,6 +111,9 @@ fn print_overview(overview: &Overview) -> Result<()> {
     for status in &overview.nodes {
         let version = status.report.as_ref().and_then(|report| report.health.version);
         let mut notes = status.report.as_ref().map(describe_details).unwrap_or_default();
+        notes.extend(
+            status.is_outdated.then(|| "reload it for the link profiles, or restart it if its group has moved".into()),
+        );
         notes.extend(status.restart_obstacle.clone());
         print_row([
             &status.name.to_string(),
@@ -120,6 +129,7 @@ fn print_overview(overview: &Overview) -> Result<()> {
 
 fn describe_state(status: &NodeStatus) -> &'static str {
     match &status.report {
+        Some(_) if status.is_outdated => "outdated",
         Some(report) if report.health.is_ready => "ready",
         Some(_) => "not ready",
         None => "no response",
@@ -148,6 +158,9 @@ fn describe_role(role: &RoleReport, cause: Option<NotReadyCause>) -> Vec<String>
             notes.push(format!("{}/{} clients", report.lease_count, report.lease_capacity));
             notes.push(format!("{} spare workers", report.spare_shard_count));
             notes.push(format!("directory {}", report.directory.serial));
+            notes.extend(
+                (report.link_profile.serial > 0).then(|| format!("link profile {}", report.link_profile.serial)),
+            );
             notes.extend((!report.directory.has_own_group).then(|| "not in the directory".to_owned()));
         }
         RoleReport::Worker(_) => {}

@@ -20,7 +20,7 @@ use blindlist_api::config::{format_restart_warning, list_changed_keys, read_text
 use blindlist_api::management::Health;
 use blindlist_deploy::config::{LoadedNode, NodeFile, get_reload_request_file};
 use blindlist_deploy::reports::{RoleReport, ServerReport};
-use blindlist_protocol::{Delegation, Digest, NodeConfig, NodeSecret, Role, Signed, Trust};
+use blindlist_protocol::{Delegation, Digest, NodeConfig, NodeSecret, ProfileListing, Role, Signed, Trust};
 use blindlist_runtime::{FileDisk, Node, Now, OsRandom, Priority, ThreadExecutor, read_clock};
 use blindlist_server::{KeyStatus, Resources};
 use blindlist_service::{Service, StatusSource, spawn_thread};
@@ -79,6 +79,19 @@ trait ManagedNode: Node {
     fn apply_config(&mut self, config: &NodeConfig, secret: &NodeSecret, now: Now) -> Result<()>;
 }
 
+/// What the status shows of the configuration that a node runs.
+#[derive(Clone)]
+struct AppliedConfig {
+    delegation: Signed<Delegation>,
+    link_profiles: ProfileListing,
+}
+
+impl AppliedConfig {
+    fn new(loaded: &LoadedNode) -> Self {
+        Self { delegation: loaded.secret.delegation.clone(), link_profiles: loaded.config.get_profile_listing() }
+    }
+}
+
 /// The configuration that the link thread has yet to apply.
 type NewConfig = Arc<Mutex<Option<LoadedNode>>>;
 
@@ -135,11 +148,11 @@ impl NodeProcess {
         mut between_steps: impl FnMut(&mut N),
         create_role_report: impl Fn(N::Status) -> RoleReport + Send + Sync + 'static,
     ) -> Result<()> {
-        let create_snapshot = |node: &N, delegation: &Signed<Delegation>, now: Now| {
-            Arc::new((now.time, node.create_snapshot(now), node.get_key_status(), delegation.clone()))
+        let create_snapshot = |node: &N, applied: &AppliedConfig, now: Now| {
+            Arc::new((now.time, node.create_snapshot(now), node.get_key_status(), applied.clone()))
         };
-        let mut delegation = self.loaded.secret.delegation.clone();
-        let snapshot = Arc::new(Mutex::new(create_snapshot(&node, &delegation, read_clock())));
+        let mut applied = AppliedConfig::new(&self.loaded);
+        let snapshot = Arc::new(Mutex::new(create_snapshot(&node, &applied, read_clock())));
         let shared_snapshot = Arc::clone(&snapshot);
         let generation = self.trust.generation().clone();
         let monitor = ProcessMonitor { config_path: self.config_path };
@@ -163,7 +176,8 @@ impl NodeProcess {
                 ServerReport {
                     generation,
                     delegation_not_after,
-                    delegation: snapshot.3.clone(),
+                    delegation: snapshot.3.delegation.clone(),
+                    link_profiles: snapshot.3.link_profiles,
                     key_statement_serials,
                     follows_crash,
                     role,
@@ -182,10 +196,10 @@ impl NodeProcess {
             next_snapshot_time = now.time + SNAPSHOT_INTERVAL;
             if let Some(loaded) = self.new_config.try_lock().ok().and_then(|mut config| config.take()) {
                 let result = node.apply_config(&loaded.config, &loaded.secret, now);
-                log_reload_result(result.map(|()| delegation = loaded.secret.delegation));
+                log_reload_result(result.map(|()| applied = AppliedConfig::new(&loaded)));
             }
             if let Ok(mut snapshot) = snapshot.try_lock() {
-                *snapshot = create_snapshot(node, &delegation, now);
+                *snapshot = create_snapshot(node, &applied, now);
             }
         })
     }

@@ -68,7 +68,7 @@ pub fn run_publisher(arguments: NodeArguments) -> Result<()> {
     };
     let generation = process.trust.generation().clone();
     // These limits only bound the memory of an input. The table that it is applied to may be smaller.
-    let max_records = process.trust.link_profile().get_max_geometry().max_records();
+    let max_records = process.trust.get_link_profiles().newest.get_max_geometry().max_records();
     let mut options = ImportOptions::new(ImportMode::Replace, max_records);
     options.allow_public_suffixes = section.allow_public_suffixes;
     let has_feed_directory = section.feed_directory.is_some();
@@ -84,8 +84,6 @@ pub fn run_publisher(arguments: NodeArguments) -> Result<()> {
         lower_thread_priority();
         polled_watcher.watch_directory(interval);
     })?;
-    // An update may delete every record and add as many.
-    let max_change_count = 2 * max_records;
     let uploads = UploadLimit::new(MAX_UPLOADS);
     let handler = RequestHandler {
         uploads,
@@ -93,7 +91,7 @@ pub fn run_publisher(arguments: NodeArguments) -> Result<()> {
         editor,
         watcher: Arc::clone(&watcher),
         has_feed_directory,
-        max_change_count,
+        trust: publisher.trust().clone(),
     };
     serve_local_api(&section.api_socket, MAX_CONNECTIONS, move |connection| handler.serve_connection(connection))?;
     process.run(publisher, between_steps, move |status| RoleReport::Publisher { status, sources: watcher.get_report() })

@@ -32,7 +32,7 @@ pub(super) struct RequestHandler {
     pub submitter: Arc<Submitter>,
     pub watcher: Arc<FeedWatcher>,
     pub has_feed_directory: bool,
-    pub max_change_count: u64,
+    pub trust: blindlist_protocol::Trust,
 }
 
 impl RequestHandler {
@@ -42,7 +42,9 @@ impl RequestHandler {
         stream.set_read_timeout(Some(READ_TIMEOUT))?;
         let requester = Arc::downgrade(connection);
         let is_current = Arc::new(move || requester.upgrade().is_some_and(|connection| !is_closed(&connection.socket)));
-        let request = read_request(&mut BufReader::new(self.uploads.create_reader(connection)), self.max_change_count);
+        // An update may delete every record of the largest table, and add as many.
+        let max_change_count = 2 * self.trust.get_link_profiles().newest.get_max_geometry().max_records();
+        let request = read_request(&mut BufReader::new(self.uploads.create_reader(connection)), max_change_count);
         let _guard = connection.begin_request();
         let audit_note = request.as_ref().ok().and_then(|(_, note)| note.clone());
         let context = EditContext { dry_run: false, is_current, audit_note };
@@ -141,7 +143,8 @@ impl RequestHandler {
                 json!(self.editor.set_frozen(create_context(dry_run), is_frozen)?)
             }
             Command::Resize { max_records, dry_run } => {
-                let geometry = Geometry::new(max_records).map_err(|error| Failure::Refused(error.to_string()))?;
+                let geometry =
+                    max_records.map(Geometry::new).transpose().map_err(|error| Failure::Refused(error.to_string()))?;
                 let mode = if dry_run { RequestMode::DryRun } else { RequestMode::Write };
                 json!(self.submitter.run_request(blindlist_server::Request::new_resize(geometry, mode))?)
             }

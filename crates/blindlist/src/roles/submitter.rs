@@ -73,8 +73,11 @@ impl Submitter {
         let (sender, receiver) = mpsc::channel();
         self.push_submission(Submission::Query(Box::new(move |table, _, _| {
             // The requester may have left.
-            let _ = sender
-                .send(TableSize { max_records: table.geometry().max_records(), record_count: table.record_count() });
+            let _ = sender.send(TableSize {
+                max_records: table.geometry().max_records(),
+                record_count: table.record_count(),
+                stripe_count: table.stripe_count(),
+            });
         })));
         receiver.recv().map_err(|_| Failure::Unavailable("the publisher has dropped the query".into()))
     }

@@ -1,6 +1,8 @@
 //! `resize` on a running cluster.
 
-use crate::harness::Fixture;
+use blindlist_api::ProcessName;
+
+use crate::harness::{Fixture, wait_until};
 
 fn write_hosts(fixture: &Fixture, name: &str, indices: std::ops::Range<u32>) {
     fixture.write_file(name, String::from_iter(indices.map(|index| format!("site{index}.example\n"))));
@@ -39,4 +41,46 @@ fn full_list_grows_and_keeps_its_records_and_client_file_through_a_restart() {
         ["listed", "listed", "not_listed"]
     );
     assert_eq!(read_client_file(), client_file);
+}
+
+#[test]
+fn interrupted_change_of_the_link_profile_continues_beside_a_dead_node() {
+    let fixture = Fixture::new();
+    write_hosts(&fixture, "first.txt", 0..7000);
+    write_hosts(&fixture, "more.txt", 7000..40_000);
+    fixture.run("cluster up --list first.txt --max-records 7000").expect_exit_code(0);
+    let read_public_file = |name: &str| std::fs::read_to_string(fixture.cluster_directory.join("public").join(name));
+    let client_file = read_public_file("client.toml").unwrap();
+    for (options, expected) in [
+        ("--stripes 4", "expected 1, or 4 with located slots"),
+        ("--tick-ms 5000", "stays on its side of deadline_ms"),
+        ("--tick-ms 0", "request_interval_ms"),
+        ("--max-depth 10", "max_depth"),
+        ("--max-depth 12 --max-records 40000", "max_depth 12, which allows"),
+        ("--max-depth 14 --max-records 6999", "7000 records"),
+    ] {
+        fixture.run(&format!("resize {options}")).expect_error(expected);
+    }
+    let command = "resize --max-depth 14 --max-records 40000";
+    assert_eq!(fixture.run_json(&format!("{command} --dry-run"))["max_records"], 40_000);
+    assert!(read_public_file("link-profiles.toml").is_err(), "a refusal or a dry run has signed profiles");
+
+    let cluster = fixture.open_cluster();
+    cluster.kill_process("a-store-0".parse::<ProcessName>().unwrap()).unwrap();
+    let mut resize = fixture.create_command(command).spawn().unwrap();
+    wait_until("the group drains", || read_public_file("b-topology.toml").unwrap().contains("group_move"));
+    resize.kill().and_then(|()| resize.wait()).unwrap();
+    assert_eq!(fixture.run_json(command)["max_records"], 40_000);
+    assert!(!read_public_file("link-profiles.toml").unwrap().contains("previous"));
+
+    // The publisher has started with a limit of 31,260 changes.
+    fixture.run("publish --update more.txt").expect_exit_code(0);
+    fixture.run("cluster down").expect_exit_code(0);
+    fixture.run("cluster up").expect_exit_code(0);
+    assert_eq!(
+        fixture.check_urls("site0.example site39999.example site40000.example"),
+        ["listed", "listed", "not_listed"]
+    );
+    assert_eq!(fixture.run("export --operator a").stdout.lines().count(), 40_000);
+    assert_eq!(read_public_file("client.toml").unwrap(), client_file);
 }

@@ -61,6 +61,27 @@ fn resized_list_needs_no_restart_and_stays_within_the_operators_limits() {
 }
 
 #[test]
+fn changed_link_profile_restarts_only_the_frontends_and_needs_no_new_client_file() {
+    let add_group =
+        r#"sed -i -E "s/'(.)-store-2'/&, '\1-frontend-2'/; s/'(.)-store-0'/&, '\1-frontend-3'/" plan/placement.toml"#;
+    let rehearsal = Rehearsal::start_from_plan(&[SMALL_PLAN, add_group].concat(), "--set settings.groups_per_cell=2");
+    let (before, client_config) = (rehearsal.get_process_ids(), rehearsal.read_client_config());
+    let resize = "blindlist resize --config publisher/g1/nodes/publisher-0/config.toml --max-records 70000";
+    rehearsal.run_script(resize).expect_error("the link profile has max_depth 12");
+    let options = "profile_options='--tick-ms 100 --max-depth 14' groups='0 1' drain_seconds=2\n";
+    run_under_load(&rehearsal, "user", true, || {
+        rehearsal.run_script(&[options, get_commands("Change the link profile"), resize].concat()).expect_exit_code(0);
+    });
+    let frontends = ["a", "b"].map(|party| [0, 1, 2, 3].map(|index| format!("{party}-frontend-{index}")).join(" "));
+    assert_eq!(list_changes(&before, &rehearsal.get_process_ids()), frontends.join(" "));
+    assert_eq!(rehearsal.read_client_config(), client_config);
+    check_with_new_agent(&rehearsal, 2);
+    for number in [1, 2] {
+        assert_eq!(serde_json::json!(rehearsal.find_agent_report(number).unwrap().details)["link_profile_serial"], 1);
+    }
+}
+
+#[test]
 fn replaced_machine_takes_over_the_redundancy_of_its_predecessor() {
     let rehearsal = Rehearsal::start("");
     let before = rehearsal.get_process_ids();

@@ -70,7 +70,7 @@ impl TransportNode {
 }
 
 fn create_reachability(node: &ClientNode) -> Reachability {
-    let link_profile = node.shared.trust.link_profile();
+    let link_profile = node.link_profile();
     Reachability::new(link_profile.deadline(), link_profile.request_interval())
 }
 

@@ -77,7 +77,7 @@ impl Path {
     /// Collects finished attempts, closes a stream that has timed out, and starts an attempt that is due.
     pub fn update_endpoints(&mut self, context: &PathContext<'_>, reachability: &Reachability, is_partitioned: bool) {
         let &PathContext { now, node, driver, proxy } = context;
-        let link_profile = node.shared.trust.link_profile();
+        let link_profile = node.link_profile();
         self.update_udp_address(context);
         if let Some(mut stream) = Attempt::take_success(&mut self.stream_attempt)
             && reachability.is_blocked(self.operator)

@@ -99,6 +99,15 @@ impl LoadControl {
         }
     }
 
+    /// Follows a change of the stripes that the frontends' slots read. The estimate of the speed adapts by itself.
+    pub fn set_stripe_count(&mut self, stripe_count: usize, block_key_count: usize) {
+        self.stripe_count = stripe_count;
+        self.speed.set_stripe_count(stripe_count);
+        if let RotationSize::Blocks(key_count) = &mut self.rotation_size {
+            *key_count = stripe_count * block_key_count;
+        }
+    }
+
     pub fn record_arrivals(&mut self, key_count: usize) {
         self.remaining_slice_count += key_count * self.slice_count;
     }
@@ -161,6 +170,7 @@ impl LoadControl {
         // The workers of a coded cell must drop the same keys, which only the order of priority ensures.
         let has_queue = matches!(self.rotation_size, RotationSize::Blocks(_));
         AdmissionLimits {
+            stripe_count: self.stripe_count,
             batch_count,
             max_active_count,
             completion_time: now + rotation_time + self.tick_interval.min(self.reply_timeout / 4),

@@ -31,6 +31,10 @@ impl SpeedEstimate {
         }
     }
 
+    pub fn set_stripe_count(&mut self, stripe_count: usize) {
+        self.fixed_key_count = FIXED_COST_KEY_COUNT * stripe_count as f64;
+    }
+
     /// Records that `fraction` of a rotation with `key_count` keys took `duration`.
     pub fn record_sample(&mut self, key_count: usize, fraction: f64, duration: Duration) {
         self.key_count += key_count as f64 * fraction;

@@ -43,7 +43,7 @@ impl Fixture {
         });
         let deployment = deployment.unwrap();
         let (trust, disk) = (Trust::new(&deployment.trust).unwrap(), Arc::new(SimulatedDisk::default()));
-        let formats = TableFormats::new(Backend::detect(), Arc::new(trust.clone()), &spec.settings, 0).unwrap();
+        let formats = TableFormats::new(Backend::detect(), Arc::new(trust.clone()), &spec.settings, 0);
         let format = formats.create_format(None).unwrap();
         let files = TableFiles::new(disk.clone(), &deployment.trust, &spec.settings, 0, formats);
         let manifest = Manifest {

@@ -12,7 +12,6 @@ use std::time::Duration;
 
 use blindlist_link::Shape;
 use blindlist_protocol::SocketPurpose;
-use blindlist_protocol::messages::client::ClientLayout;
 use blindlist_runtime::Time;
 use blindlist_runtime::simulation::HostId;
 
@@ -60,11 +59,10 @@ pub(crate) struct TrafficChecker {
 
 impl TrafficChecker {
     pub fn new(cluster: &Cluster) -> Self {
-        let layout = ClientLayout::new(cluster.link_profile()).expect("the link_profile is valid");
         Self {
             servers: ServerChecker::new(cluster),
-            requests: RequestChecker::new(layout.request_shape),
-            responses: ResponseChecker::new(cluster, layout),
+            requests: RequestChecker::default(),
+            responses: ResponseChecker::new(cluster),
         }
     }
 

@@ -5,6 +5,7 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use blindlist_link::Shape;
+use blindlist_protocol::messages::client::ClientLayout;
 use blindlist_protocol::{LinkProfile, Party, SocketPurpose};
 use blindlist_runtime::Time;
 use blindlist_runtime::simulation::HostId;
@@ -46,6 +47,8 @@ struct RequestLink {
     retry_count: u32,
     /// Whether the client has returned from retries to the join pace before.
     has_retried: bool,
+    /// Whether `previous` was sent during a move to another link profile.
+    is_moving: bool,
 }
 
 impl RequestLink {
@@ -85,8 +88,10 @@ impl RequestLink {
     }
 }
 
+#[derive(Default)]
 pub(super) struct RequestChecker {
-    shape: Shape,
+    /// By the serial of a link profile.
+    shapes: BTreeMap<u32, Shape>,
     links: BTreeMap<(HostId, Party), RequestLink>,
     pub counts: TickCounts,
 }
@@ -112,19 +117,40 @@ fn find_max_backoff_gap(cluster: &Cluster, host: HostId, tick: Tick) -> Option<D
 }
 
 impl RequestChecker {
-    pub fn new(shape: Shape) -> Self {
-        Self { shape, links: BTreeMap::new(), counts: TickCounts::default() }
-    }
-
     pub fn check_send(&mut self, cluster: &Cluster, send: &SendRecord, tick: Tick) -> Result<(), String> {
         let receiver = cluster.sockets.get(&send.destination).filter(|(_, purpose)| *purpose == SocketPurpose::Public);
         let frontend = receiver.and_then(|&(host, _)| cluster.get_node_id(host)).ok_or("that is no public address")?;
-        check_shape(send.shape, self.shape)?;
         let link = self.links.entry((send.host, frontend.party)).or_default();
-        let link_profile = cluster.link_profile();
-        if !frontend.index.is_multiple_of(link_profile.frontends_per_client.into()) {
-            return link.check_second_copy(link_profile, tick);
+        let client = cluster.get_client(send.host);
+        let link_profile = client.map_or(cluster.link_profile(), |client| client.node.link_profile());
+        let create_shape = || ClientLayout::new(link_profile).expect("the profile is valid").request_shape;
+        let shape = *self.shapes.entry(link_profile.serial).or_insert_with(create_shape);
+        // A client that moves to the groups of another link profile joins again.
+        let move_time = client.and_then(|client| client.move_time);
+        if move_time >= Some(link.previous.map_or(Time(0), |previous| previous.local_time)) {
+            let shape = self.shapes.values().copied().find(|&other| other == send.shape).unwrap_or(shape);
+            *link = RequestLink { previous: Some(tick), is_moving: true, ..RequestLink::default() };
+            return check_shape(send.shape, shape).and_then(|()| self.counts.check_gap(Duration::ZERO, None));
         }
+        check_shape(send.shape, shape)?;
+        if !frontend.index.is_multiple_of(link_profile.frontends_per_client.into()) {
+            return if link.is_moving { Ok(()) } else { link.check_second_copy(link_profile, tick) };
+        }
+        if link.is_moving {
+            *link = RequestLink::default();
+        }
+        self.check_first_copy(cluster, link_profile, (send, frontend.party), tick)
+    }
+
+    /// Checks the time of a request to the first member of a group of `party`.
+    fn check_first_copy(
+        &mut self,
+        cluster: &Cluster,
+        link_profile: &LinkProfile,
+        (send, party): (&SendRecord, Party),
+        tick: Tick,
+    ) -> Result<(), String> {
+        let link = self.links.entry((send.host, party)).or_default();
         let copy_count = std::mem::replace(&mut link.copy_count, 1);
         // A process that is killed between two staggered copies sends only the first.
         let was_interrupted = |previous: Tick| previous.running_since != tick.running_since;

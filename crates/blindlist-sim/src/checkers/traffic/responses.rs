@@ -10,7 +10,7 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use blindlist_protocol::messages::client::{ClientLayout, Intent, Ticket};
-use blindlist_protocol::{NodeId, Role};
+use blindlist_protocol::{LinkProfile, NodeId, Role};
 use blindlist_runtime::Time;
 use blindlist_runtime::simulation::HostId;
 
@@ -81,8 +81,8 @@ struct Timing {
 }
 
 pub(super) struct ResponseChecker {
-    layout: ClientLayout,
-    timing: Timing,
+    /// Of each frontend's process.
+    profiles: BTreeMap<NodeId, (ClientLayout, Timing)>,
     frontends: BTreeMap<NodeId, FrontendLinks>,
     /// The route in the last hello of each client to each frontend.
     hello_routes: BTreeMap<(HostId, NodeId), u32>,
@@ -191,20 +191,23 @@ impl FrontendLinks {
     }
 }
 
+fn describe_profile(cluster: &Cluster, link_profile: &LinkProfile) -> (ClientLayout, Timing) {
+    let (interval, batch) = (link_profile.request_interval(), cluster.parameters().spec.settings.batch_interval());
+    let max_slew = if interval > batch { interval / 2 } else { Duration::ZERO };
+    let timing = Timing {
+        interval,
+        lease_timeout: link_profile.get_lease_timeout(),
+        deadline: link_profile.deadline(),
+        max_slew,
+    };
+    (ClientLayout::new(link_profile).expect("the profile is valid"), timing)
+}
+
 impl ResponseChecker {
-    pub fn new(cluster: &Cluster, layout: ClientLayout) -> Self {
-        let (link_profile, batch) = (cluster.link_profile(), cluster.parameters().spec.settings.batch_interval());
-        let interval = link_profile.request_interval();
-        let max_slew = if interval > batch { interval / 2 } else { Duration::ZERO };
+    pub fn new(cluster: &Cluster) -> Self {
         let hosts = cluster.list_role(Role::Frontend).into_iter();
         Self {
-            layout,
-            timing: Timing {
-                interval,
-                lease_timeout: link_profile.get_lease_timeout(),
-                deadline: link_profile.deadline(),
-                max_slew,
-            },
+            profiles: BTreeMap::new(),
             frontends: hosts.filter_map(|host| Some((cluster.get_node_id(host)?, FrontendLinks::new(host)))).collect(),
             hello_routes: BTreeMap::new(),
             session_routes: BTreeMap::new(),
@@ -240,7 +243,10 @@ impl ResponseChecker {
             let (node, now) = (record.node, record.local_time);
             let frontend = self.frontends.get_mut(&node).expect("only frontends are observed");
             match record.event {
-                PublicEvent::Start => (frontend.links, frontend.sessions, frontend.hello_counts) = Default::default(),
+                PublicEvent::Start(link_profile) => {
+                    (frontend.links, frontend.sessions, frontend.hello_counts) = Default::default();
+                    self.profiles.insert(node, describe_profile(cluster, &link_profile));
+                }
                 PublicEvent::Hello(source) => *frontend.hello_counts.entry(source).or_default() += 1,
                 PublicEvent::Request(request) => {
                     let route = if cluster.parameters().is_intercepted {
@@ -249,16 +255,22 @@ impl ResponseChecker {
                         self.session_routes[&(node, request.header.get_connection_id())]
                     };
                     let rekey_count = self.rekey_counts.get(&(node, request.header.get_connection_id()));
-                    frontend.record_request(now, &request, route, rekey_count.copied().unwrap_or(0), self.timing);
+                    frontend.record_request(
+                        now,
+                        &request,
+                        route,
+                        rekey_count.copied().unwrap_or(0),
+                        self.profiles[&node].1,
+                    );
                 }
                 PublicEvent::Send(send) => (self.check_send(node, now, &send))
                     .map_err(|error| format!("{node} to {}: {error}", send.destination))?,
             }
         }
         for (node, frontend) in &self.frontends {
-            if cluster.get_running_since(frontend.host).is_some() {
+            if let Some((_, &(_, timing))) = cluster.get_running_since(frontend.host).zip(self.profiles.get(node)) {
                 let now = cluster.world.read_clock(frontend.host).time;
-                frontend.check_silence(now, self.timing).map_err(|error| format!("{node} {error}"))?;
+                frontend.check_silence(now, timing).map_err(|error| format!("{node} {error}"))?;
             }
         }
         Ok(())
@@ -266,28 +278,29 @@ impl ResponseChecker {
 
     fn check_send(&mut self, node: NodeId, now: Time, send: &PublicSend) -> Result<(), String> {
         let frontend = self.frontends.get_mut(&node).expect("only frontends are observed");
+        let (layout, timing) = self.profiles[&node];
         let endpoint = Endpoint { address: send.destination, route: send.header.get_connection_id() };
         let link = frontend.links.get_mut(&endpoint);
-        if send.shape == self.layout.response_shape {
+        if send.shape == layout.response_shape {
             let link = link.ok_or("sent a response without a request")?;
-            let expected = link.get_gap_range(now, frontend.resume_time, self.timing);
+            let expected = link.get_gap_range(now, frontend.resume_time, timing);
             let gap = now - link.response_time.replace(now).unwrap_or(now);
             (link.has_request_since_response, link.unanswered_request_count, link.may_have_ended) = (false, 0, false);
             return self.counts.check_gap(gap, expected);
         }
         // Before admission, each hello or request gets at most one small reply.
-        if link.as_ref().is_some_and(|link| link.must_continue(now, self.timing)) {
+        if link.as_ref().is_some_and(|link| link.must_continue(now, timing)) {
             return Err(format!("sent {:?} to an admitted client", send.shape));
         }
         if send.header.is_sealed() {
             let link =
                 link.filter(|link| link.unanswered_request_count > 0).ok_or("sent a status without a request")?;
             link.unanswered_request_count -= 1;
-            return check_shape(send.shape, self.layout.status_shape);
+            return check_shape(send.shape, layout.status_shape);
         }
         let hello_count = frontend.hello_counts.entry(send.destination).or_default();
         *hello_count = hello_count.checked_sub(1).ok_or("sent a handshake reply without a hello")?;
-        if send.shape.get_total_size() > self.layout.request_shape.datagram_size {
+        if send.shape.get_total_size() > layout.request_shape.datagram_size {
             return Err(format!("sent {:?} in reply to a hello", send.shape));
         }
         Ok(())

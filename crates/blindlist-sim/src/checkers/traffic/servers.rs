@@ -12,6 +12,7 @@ use blindlist_runtime::simulation::HostId;
 use super::{TOLERANCE, Tick, TickCounts, check_shape, is_overdue};
 use crate::Cluster;
 use crate::cluster::SendRecord;
+use crate::process::Process;
 
 struct ServerLink {
     sender: HostId,
@@ -23,8 +24,9 @@ struct ServerLink {
 
 pub(super) struct ServerChecker {
     links: BTreeMap<(SocketAddr, SocketAddr), ServerLink>,
-    /// The first shape seen between each pair of roles, by the number of workers that the sender's topology lacks.
-    shapes: BTreeMap<((Role, Role), usize), Shape>,
+    /// The first shape seen between each pair of roles, by the number of workers that the sender's topology lacks
+    /// and by the link profile of the frontend's group.
+    shapes: BTreeMap<((Role, Role), usize, u32), Shape>,
     /// When each worker and frontend of a pool last sent on a link to the other role.
     paced_send_times: BTreeMap<HostId, Time>,
     is_pool: bool,
@@ -86,7 +88,17 @@ impl ServerChecker {
         let link = self.links.get_mut(&(send.source, send.destination));
         let link = link.filter(|link| cluster.membership.get_link_start(link.sender, link.receiver).is_some());
         let link = link.ok_or("the topology has no such link")?;
-        let shape_key = (link.roles, cluster.count_lacked_workers(link.sender));
+        let profile_serial = match link.roles {
+            (Role::Frontend, Role::Worker) => cluster.get_group_profile(link.sender).serial,
+            // A faulty worker keeps the first profile.
+            (Role::Worker, Role::Frontend)
+                if !matches!(cluster.world.get_node(link.sender), Some(Process::FaultyWorker(_))) =>
+            {
+                cluster.get_group_profile(link.receiver).serial
+            }
+            _ => 0,
+        };
+        let shape_key = (link.roles, cluster.count_lacked_workers(link.sender), profile_serial);
         check_shape(send.shape, *self.shapes.entry(shape_key).or_insert(send.shape))?;
         link.previous
             .take_if(|previous| Some(previous.time) < cluster.membership.get_link_start(link.sender, link.receiver));

@@ -48,7 +48,7 @@ fn overloaded_links_to_the_last_worker_carry_the_same_slots_at_both_operators() 
     pool.run_for(2 * TICK);
     let deployment = &pool.cluster.deployment;
     let (link_profile, settings) =
-        (&deployment.trust.get_unverified_link_profile(), &deployment.topologies[0].settings);
+        (&deployment.trust.generation.get_unverified().create_link_profile(), &deployment.topologies[0].settings);
     let capacity = (settings.get_link_slot_count(link_profile) * settings.get_phase_count(link_profile) * 3) as u64;
     let outcomes = pool.run_for(3 * TICK);
     assert!(

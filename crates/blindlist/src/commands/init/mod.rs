@@ -2,6 +2,7 @@
 
 mod deployment;
 mod key_statements;
+mod link_profile;
 mod pushed_seed;
 mod restore;
 mod seed;
@@ -80,6 +81,8 @@ enum InitStep {
     Revoke(key_statements::RevokeArguments),
     /// Offline: create the next root key, and sign it with the present one
     RotateRoot(key_statements::RotateRootArguments),
+    /// Offline, publisher: begin or finish a change of the tick, the stripes or the depth
+    LinkProfile(link_profile::Arguments),
     /// Request the restore of a backup, and sign that request offline
     Restore(restore::Arguments),
     /// Print the lines of site.toml for a further cell, placed like the first one on hosts named HOST-cINDEX
@@ -172,6 +175,7 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
         InitStep::Sign(arguments) => deployment::sign_site(&site, arguments),
         InitStep::Revoke(arguments) => key_statements::revoke_keys(&site, arguments),
         InitStep::RotateRoot(arguments) => key_statements::rotate_root(&site, arguments),
+        InitStep::LinkProfile(arguments) => link_profile::sign_link_profiles(&site, arguments),
         InitStep::Restore(arguments) => restore::declare_restore(&site, arguments),
         InitStep::Cell { index, addresses } => {
             print_line(site.read_plan()?.format_cell_hosts(index, addresses.as_deref())?)

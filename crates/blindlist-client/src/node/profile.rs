@@ -1,0 +1,122 @@
+//! The move of both links to another link profile. The queue, the prefilter, the version and the port stay.
+//!
+//! A client draws its profile once on new links, and again only when one of its groups drains or all are full. It sends
+//! no slot from then until both new groups have admitted it. Every decision follows from received messages.
+
+use std::sync::Arc;
+
+use blindlist_protocol::messages::client::ClientLayout;
+use blindlist_protocol::{LinkProfile, ProfileListing};
+use blindlist_runtime::Time;
+
+use super::admission::{JoinReason, Mode};
+use super::{ClientNode, draw_first_sequence};
+use crate::operator_link::OperatorLink;
+
+/// The progress of the choice of a link profile.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(super) enum ProfileState {
+    /// New links have sent no slot.
+    #[default]
+    Undrawn,
+    /// A group does not admit the profile. The client has last joined because of these listings.
+    Drained([ProfileListing; 2]),
+    /// The links look for groups of a drawn profile. It `is_fallback` if those of the other profile were full.
+    Moving { is_fallback: bool },
+    /// The links send slots.
+    Settled,
+}
+
+impl ClientNode {
+    /// Returns the profile of the links.
+    pub fn link_profile(&self) -> &LinkProfile {
+        self.profile_trust.link_profile()
+    }
+
+    /// Returns whether the client may send slots, as far as its profile is concerned.
+    pub fn is_profile_served(&self) -> bool {
+        match self.profile_state {
+            ProfileState::Undrawn => {
+                self.profiles.as_ref().is_none_or(|profiles| !profiles.is_outdated()) && !self.is_group_drained()
+            }
+            ProfileState::Settled => true,
+            ProfileState::Drained(_) | ProfileState::Moving { .. } => false,
+        }
+    }
+
+    fn is_group_drained(&self) -> bool {
+        let listings = self.profiles.iter().flat_map(|profiles| profiles.get_listings());
+        listings
+            .zip(&self.links)
+            .any(|(listing, link)| !link.is_in_groups(&listing.get_groups(self.link_profile().serial)))
+    }
+
+    /// Follows the frontends' listings. Returns whether the client has a new schedule, so that the current tick is dropped.
+    pub(super) fn update_profile(&mut self, now: Time) -> bool {
+        let Some(listings) = self.profiles.as_ref().map(|profiles| profiles.get_listings()) else { return false };
+        let (previous_state, previous_serial) = (self.profile_state, self.link_profile().serial);
+        let is_drained = self.is_group_drained();
+        let is_full = self.links.iter().any(OperatorLink::is_service_full)
+            && previous_state != ProfileState::Moving { is_fallback: true };
+        // The listing of the first operator to answer would otherwise decide alone.
+        let is_new = previous_state == ProfileState::Undrawn && listings.iter().all(|listing| listing.serial > 0);
+        let needs_choice = is_drained || is_full || is_new;
+        self.profiles.iter_mut().for_each(|profiles| profiles.select_objects(needs_choice));
+        // With a short tick, slots are in flight that a draining group still answers.
+        let profiles = self.profiles.as_ref().filter(|_| needs_choice && !self.slots.has_requests());
+        let excluded_serial = is_full.then_some(previous_serial);
+        let drawn =
+            profiles.and_then(|profiles| profiles.draw_profile(&self.links, excluded_serial, &mut *self.random));
+        if drawn.is_some() || !is_drained {
+            let serial = drawn.as_ref().map_or(previous_serial, |profile| profile.serial);
+            for (link, listing) in self.links.iter_mut().zip(listings) {
+                link.restrict_groups(listing.get_groups(serial));
+            }
+        }
+        let is_admitted = self.links.iter().all(|link| link.has_group() && link.get_serving_mask() != 0);
+        self.profile_state = match (&drawn, previous_state) {
+            (Some(_), _) => ProfileState::Moving { is_fallback: is_full },
+            (None, _) if is_drained => ProfileState::Drained(listings),
+            (None, ProfileState::Drained(_)) => ProfileState::Moving { is_fallback: false },
+            (None, ProfileState::Moving { .. }) if is_admitted => ProfileState::Settled,
+            (None, state) => state,
+        };
+        let has_new_profile = drawn
+            .filter(|profile| profile.serial != previous_serial)
+            .inspect(|profile| self.set_link_profile(profile))
+            .is_some();
+        if is_drained {
+            self.links.iter_mut().for_each(OperatorLink::expect_restart);
+        }
+        // An operator that lists no common profile gets one join for each listing, and then the pace of the tick.
+        let is_interrupted = self.profile_state != previous_state && !self.is_profile_served();
+        let must_join = has_new_profile || is_interrupted && self.mode == Mode::Querying && self.has_join_phase();
+        if must_join {
+            self.start_joining(now, JoinReason::Start);
+        }
+        must_join
+    }
+
+    /// Returns new links to the deployment's first profile.
+    pub(super) fn reset_profile(&mut self) {
+        (self.profiles, self.profile_state) = Default::default();
+        let trust = Arc::clone(&self.shared.trust);
+        if self.link_profile() != trust.link_profile() {
+            self.set_link_profile(trust.link_profile());
+        }
+    }
+
+    fn set_link_profile(&mut self, link_profile: &LinkProfile) {
+        let layout = ClientLayout::new(link_profile).expect("every valid successor of a profile has a layout");
+        self.profile_trust = self.shared.trust.with_link_profile(link_profile).into();
+        self.links.iter_mut().for_each(|link| link.set_link_profile(link_profile, layout.request_shape));
+        self.slots.set_link_profile(link_profile, layout);
+        self.versions.set_trust(Arc::clone(&self.profile_trust));
+        // Clients that started together would otherwise all read the same stripe.
+        if let Some(&last_send_time) = self.send_times.back() {
+            let skipped_count = draw_first_sequence(&self.profile_trust, &mut *self.random);
+            self.sequence = self.sequence.wrapping_add(skipped_count);
+            self.send_times.extend((0..skipped_count).map(|_| last_send_time));
+        }
+    }
+}

@@ -1,0 +1,92 @@
+//! Which link profile the client uses.
+//!
+//! New links start in the deployment's first profile, and learn from the frontends which ones are served. Nothing of
+//! that outlasts the links, so an operator that shows one client other profiles cannot recognize the device by them.
+
+use blindlist_protocol::messages::{Fetcher, Message, ObjectName};
+use blindlist_protocol::{LinkProfile, LinkProfiles, Operator, ProfileListing, Signed, Trust, decode};
+use blindlist_runtime::Random;
+
+use crate::operator_link::OperatorLink;
+
+/// What the current links know of the link profiles. It exists once a frontend has sent a listing.
+#[derive(Default)]
+pub(crate) struct ProfileTracker {
+    /// The newest that the links have fetched.
+    profiles: Option<LinkProfiles>,
+    /// By operator and group member, the last listing. Members differ while an operator reloads them.
+    listings: [[ProfileListing; 2]; 2],
+    /// Indexed by the operator that is asked, so that neither can delay a download from the other.
+    fetchers: [Fetcher; 2],
+}
+
+impl ProfileTracker {
+    pub fn handle_listing(&mut self, operator: Operator, member_index: usize, body: &[u8]) {
+        if let Ok(listing) = ProfileListing::decode_frame(body) {
+            self.listings[operator.index()][member_index] = listing;
+        }
+    }
+
+    /// Returns the listing of each operator.
+    pub fn get_listings(&self) -> [ProfileListing; 2] {
+        self.listings.map(|[first, second]| first.max(second))
+    }
+
+    /// Fetches the profiles from each operator that offers newer ones if `is_needed`, and otherwise nothing.
+    pub fn select_objects(&mut self, is_needed: bool) {
+        let (known_serial, listings) = (self.get_serial(), self.get_listings());
+        for (fetcher, ProfileListing { serial, .. }) in self.fetchers.iter_mut().zip(listings) {
+            let target = (ObjectName::LinkProfiles(serial), LinkProfiles::MAX_SIZE);
+            fetcher.set_target((is_needed && serial > known_serial).then_some(target));
+        }
+    }
+
+    /// Returns the download that `source` is asked for, if there is one.
+    pub fn find_fetcher(&mut self, source: Operator) -> Option<&mut Fetcher> {
+        Some(&mut self.fetchers[source.index()]).filter(|fetcher| fetcher.get_name().is_some())
+    }
+
+    /// Stores the chunk `body` from `source`, and keeps the profiles that it completes.
+    pub fn handle_chunk(&mut self, trust: &Trust, source: Operator, source_index: usize, body: &[u8]) {
+        let (known_serial, fetcher) = (self.get_serial(), &mut self.fetchers[source.index()]);
+        fetcher.handle_chunk(source_index, body);
+        let fetched = fetcher.accept_complete(|name, bytes| {
+            let profiles = trust.verify_link_profiles(&decode::<Signed<_>>(bytes).ok()?).ok()?.clone();
+            (name == ObjectName::LinkProfiles(profiles.serial)).then_some(profiles)
+        });
+        if let Some(profiles) = fetched.filter(|profiles| profiles.serial > known_serial) {
+            self.profiles = Some(profiles);
+        }
+    }
+
+    /// Returns whether both operators offer newer profiles than the known ones. One alone can hold up no choice.
+    pub fn is_outdated(&self) -> bool {
+        self.get_listings().iter().all(|listing| listing.serial > self.get_serial())
+    }
+
+    /// Draws by the signed weights among the profiles other than `excluded_serial` for which both `links` have a group.
+    pub fn draw_profile(
+        &self,
+        links: &[OperatorLink; 2],
+        excluded_serial: Option<u32>,
+        random: &mut dyn Random,
+    ) -> Option<LinkProfile> {
+        let profiles = self.profiles.as_ref().filter(|_| !self.is_outdated())?;
+        let is_common = |profile: &&LinkProfile| {
+            let mut pairs = links.iter().zip(self.get_listings());
+            Some(profile.serial) != excluded_serial
+                && pairs.all(|(link, listing)| link.has_group_in(&listing.get_groups(profile.serial)))
+        };
+        let (previous, newest) =
+            (profiles.previous.as_ref().filter(is_common), Some(&profiles.newest).filter(is_common));
+        match previous.and(newest) {
+            Some(_) if random.next_below(100) < profiles.newest_percent.into() => newest,
+            _ => previous.or(newest),
+        }
+        .cloned()
+    }
+
+    fn get_serial(&self) -> u32 {
+        self.profiles.as_ref().map_or(0, |profiles| profiles.serial)
+    }
+}

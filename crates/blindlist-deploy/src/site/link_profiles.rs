@@ -1,0 +1,35 @@
+//! The link profiles that the publisher's root signs, and that every party keeps in `public/link-profiles.toml`.
+
+use std::path::PathBuf;
+
+use blindlist_api::ApiError;
+use blindlist_protocol::{DeploymentSpec, LinkProfiles, Party, Signed};
+
+use super::{RootKey, Site};
+use crate::config::{create_invalid_file_error, get_link_profiles_file, read_link_profiles, read_toml, replace_toml};
+
+impl Site {
+    /// Returns the verified link profiles, which without their file are those of the generation.
+    pub fn read_link_profiles(&self) -> Result<LinkProfiles, ApiError> {
+        let trust_file = self.get_public_file("trust");
+        let Some(signed) = read_link_profiles(&trust_file)? else {
+            return Ok(LinkProfiles::new(&read_toml::<DeploymentSpec>(&self.get_public_file("spec"))?.generation));
+        };
+        let verified = self.read_trust()?.1.verify_link_profiles(&signed).cloned();
+        verified.map_err(|error| create_invalid_file_error(&get_link_profiles_file(&trust_file), error))
+    }
+
+    /// Checks that `link_profiles` are valid for the deployment, and with the settings that its spec recommends.
+    pub fn check_link_profiles(&self, link_profiles: &LinkProfiles) -> Result<(), ApiError> {
+        let spec: DeploymentSpec = read_toml(&self.get_public_file("spec"))?;
+        link_profiles.validate(&spec.generation)?;
+        Ok(spec.settings.validate(&link_profiles.newest)?)
+    }
+
+    /// Signs `link_profiles` as the publisher, and returns the path of their file.
+    pub fn sign_link_profiles(&self, key: &RootKey, link_profiles: LinkProfiles) -> Result<PathBuf, ApiError> {
+        self.check_link_profiles(&link_profiles)?;
+        let path = get_link_profiles_file(&self.get_public_file("trust"));
+        replace_toml(&path, &Signed::sign(link_profiles, key.get_secret(self, Party::Publisher)?)).map(|()| path)
+    }
+}

@@ -1,0 +1,189 @@
+//! Changes of the tick, the stripes and the depth of a running deployment, under every checker.
+
+use blindlist_client::CheckResult;
+use blindlist_protocol::{Operator, Party, ProfileChange, Role};
+use blindlist_sim::{DiskFault, Fault, HostFault, Parameters, Simulation};
+
+use crate::{SECOND, TestResult, URL, crash_hosts, start_with_updates, sum_slot_counters};
+
+const NEW_TICK: ProfileChange = ProfileChange { request_interval_ms: Some(5000), stripe_count: None, max_depth: None };
+const EVERYTHING: ProfileChange = ProfileChange { stripe_count: Some(4), max_depth: Some(13), ..NEW_TICK };
+
+/// The links of profile `fleet` with a tick of 4 s.
+fn create_parameters(client_count: usize, group_count: usize, change: ProfileChange) -> Parameters {
+    let mut parameters = Parameters::default();
+    parameters.use_fleet_links(4000);
+    parameters.use_profile_change(change);
+    // Details stay short. A long one can time out at any new version, whatever the profile does.
+    (parameters.profile_change, parameters.client_count) = (None, client_count);
+    (parameters.spec.settings.groups_per_cell, parameters.spec.settings.leases_per_group) = (group_count, 400);
+    parameters
+}
+
+fn list_serials(simulation: &Simulation) -> Vec<u32> {
+    let cluster = simulation.cluster();
+    let statuses = cluster.list_clients().into_iter().map(|host| cluster.get_client_status(host).unwrap());
+    statuses.map(|status| status.link_profile_serial).collect()
+}
+
+fn count_missed_slots(simulation: &Simulation) -> u64 {
+    sum_slot_counters(simulation, |slots| slots.late + slots.lost + slots.refused + slots.invalid)
+}
+
+fn restart_clients(simulation: &mut Simulation) -> TestResult {
+    simulation.run_with_fault(crash_hosts(&simulation.cluster().list_clients(), DiskFault::Current), SECOND)?;
+    simulation.wait_for_recovery()?;
+    simulation.run_for(6 * SECOND)
+}
+
+/// Drains the group after the `moved_count` first ones at both operators, and restarts it in the new profile.
+fn move_next_group(simulation: &mut Simulation, moved_count: u32) -> TestResult {
+    simulation.move_groups(&[Party::A, Party::B], moved_count, 1);
+    simulation.run_for(8 * SECOND)?;
+    simulation.move_groups(&[Party::A, Party::B], moved_count + 1, 0);
+    simulation.run_for(12 * SECOND)
+}
+
+#[test]
+fn change_and_its_reversal_cost_no_slot_and_no_check() -> TestResult {
+    let reversal = ProfileChange { request_interval_ms: Some(4000), stripe_count: Some(1), max_depth: None };
+    for (seed, group_count) in [(1, 1), (2, 3)] {
+        let mut simulation = start_with_updates(seed, create_parameters(12, group_count, EVERYTHING))?;
+        simulation.set_update_interval(Some(15 * SECOND));
+        simulation.run_for(10 * SECOND)?;
+        simulation.allow_refusals(false);
+        let expected = count_missed_slots(&simulation);
+        for (serial, change) in [(1, EVERYTHING), (2, reversal)] {
+            simulation.begin_profile_change(change);
+            simulation.wait_for_profile_change()?;
+            simulation.run_for(20 * SECOND)?;
+            assert_eq!(list_serials(&simulation), [serial; 12], "seed={seed}");
+        }
+        assert_eq!(count_missed_slots(&simulation), expected, "seed={seed}");
+        // Their file has only the first profile, whose slots the workers no longer answer.
+        simulation.allow_refusals(true);
+        restart_clients(&mut simulation)?;
+        assert_eq!((list_serials(&simulation), count_missed_slots(&simulation)), (vec![2; 12], 0), "seed={seed}");
+        simulation.finish()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn check_that_is_queued_during_the_drain_of_the_only_group_is_answered() -> TestResult {
+    let change = ProfileChange { request_interval_ms: Some(500), stripe_count: None, max_depth: Some(13) };
+    let mut parameters = Parameters { load: 0.0, ..Parameters::default() };
+    parameters.use_profile_change(change);
+    let mut simulation = Simulation::start(3, parameters)?;
+    let client = simulation.cluster().list_clients()[0];
+    simulation.begin_profile_change(change);
+    simulation.wait_until("drain", 5 * SECOND, |simulation| !simulation.cluster().is_serving(client))?;
+    assert_eq!(list_serials(&simulation)[0], 0);
+    assert!(!matches!(simulation.check_url(client, URL)?, CheckResult::Refused { .. }));
+    assert_eq!(list_serials(&simulation)[0], 1);
+    simulation.finish()
+}
+
+#[test]
+fn only_the_clients_of_a_drained_group_change_their_profile() -> TestResult {
+    let mut simulation = Simulation::start(4, create_parameters(60, 4, NEW_TICK))?;
+    simulation.run_for(10 * SECOND)?;
+    simulation.sign_profile_change(NEW_TICK, 100);
+    // Group 0 is the only one to drain, and it serves no profile meanwhile.
+    move_next_group(&mut simulation, 0)?;
+    simulation.run_for(30 * SECOND)?;
+    assert_eq!(list_serials(&simulation), [0; 60]);
+    let count_leases = |simulation: &Simulation| {
+        let frontend = simulation.cluster().list_nodes(Operator::A, Role::Frontend)[2];
+        simulation.cluster().get_frontend_status(frontend).unwrap().lease_count
+    };
+    let expected = count_leases(&simulation);
+    simulation.move_groups(&[Party::A], 1, 1);
+    simulation.run_for(20 * SECOND)?;
+    let moved_count = list_serials(&simulation).into_iter().sum::<u32>() as usize;
+    assert_eq!((moved_count, count_leases(&simulation)), (expected, 0));
+    assert!((5..40).contains(&moved_count), "{moved_count}");
+    Ok(())
+}
+
+#[test]
+fn new_links_draw_by_the_signed_weights_among_the_profiles_that_both_operators_list() -> TestResult {
+    for (percent, parties, expected) in [
+        (100, &[Party::A][..], 0..=0),
+        (0, &[Party::A, Party::B], 0..=0),
+        (50, &[Party::A, Party::B], 10..=30),
+        (100, &[Party::A, Party::B], 40..=40),
+    ] {
+        let mut simulation = Simulation::start(5, create_parameters(40, 2, NEW_TICK))?;
+        simulation.sign_profile_change(NEW_TICK, percent);
+        simulation.move_groups(parties, 1, 0);
+        restart_clients(&mut simulation)?;
+        let newest_count: u32 = list_serials(&simulation).into_iter().sum();
+        assert!(expected.contains(&newest_count), "{newest_count} clients with {percent}% at {parties:?}");
+    }
+    Ok(())
+}
+
+#[test]
+fn profile_that_an_operator_has_forced_on_a_client_does_not_outlast_its_links() -> TestResult {
+    let mut simulation = Simulation::start(6, create_parameters(8, 2, NEW_TICK))?;
+    simulation.sign_profile_change(NEW_TICK, 0);
+    move_next_group(&mut simulation, 0)?;
+    simulation.move_groups(&[Party::A], 1, 1);
+    simulation.run_for(20 * SECOND)?;
+    assert_eq!(list_serials(&simulation), [1; 8]);
+    simulation.move_groups(&[Party::A], 1, 0);
+    simulation.run_for(20 * SECOND)?;
+    assert_eq!(list_serials(&simulation), [1; 8]);
+    simulation.run_with_fault(Fault::Hosts(simulation.cluster().list_clients(), HostFault::Suspend), 30 * SECOND)?;
+    simulation.run_for(15 * SECOND)?;
+    simulation.wait_for_recovery()?;
+    assert_eq!(list_serials(&simulation), [0; 8]);
+    Ok(())
+}
+
+#[test]
+fn clients_take_the_other_profile_when_the_groups_of_the_drawn_one_are_full() -> TestResult {
+    let mut parameters = create_parameters(30, 2, NEW_TICK);
+    parameters.spec.settings.leases_per_group = 24;
+    let mut simulation = Simulation::start(7, parameters)?;
+    simulation.sign_profile_change(NEW_TICK, 100);
+    let clients = crash_hosts(&simulation.cluster().list_clients(), DiskFault::Current);
+    simulation.move_groups(&[Party::A, Party::B], 1, 0);
+    simulation.run_with_fault(clients, 30 * SECOND)?;
+    simulation.wait_for_recovery()?;
+    let newest_count: u32 = list_serials(&simulation).into_iter().sum();
+    assert!((6..=24).contains(&newest_count), "{newest_count}");
+    Ok(())
+}
+
+#[test]
+fn change_ends_without_a_refusal_whenever_one_node_is_killed() -> TestResult {
+    let roles = [Role::Publisher, Role::Store, Role::Worker, Role::Frontend];
+    for (seed, (role, delay_seconds)) in
+        (10..).zip(roles.into_iter().flat_map(|role| [0, 6, 12, 18].map(|delay| (role, delay))))
+    {
+        let mut simulation = start_with_updates(seed, create_parameters(4, 1, EVERYTHING))?;
+        simulation.set_update_interval(Some(15 * SECOND));
+        simulation.run_for(10 * SECOND)?;
+        simulation.allow_refusals(false);
+        simulation.begin_profile_change(EVERYTHING);
+        simulation.run_for(delay_seconds * SECOND)?;
+        let host = simulation.cluster().list_role(role)[0];
+        simulation.run_with_fault(crash_hosts(&[host], DiskFault::Current), 20 * SECOND)?;
+        simulation.finish()?;
+        assert_eq!(list_serials(&simulation), [1; 4], "seed={seed}");
+    }
+    Ok(())
+}
+
+#[test]
+fn restored_backup_with_the_previous_stripes_is_served_in_the_new_ones() -> TestResult {
+    let mut simulation = Simulation::start(8, create_parameters(2, 1, EVERYTHING))?;
+    simulation.publish_update()?;
+    let backup_number = simulation.get_saved_version();
+    simulation.begin_profile_change(EVERYTHING);
+    simulation.wait_for_profile_change()?;
+    simulation.restore_version(backup_number)?;
+    simulation.finish()
+}
