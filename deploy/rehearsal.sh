@@ -14,6 +14,8 @@ rehearsal_options=(--remote-command "$function_command on_host \"\$BLINDLIST_HOS
 print_addresses() {
     local index
     echo "$network.3.1 publisher"
+    echo "$network.3.2 publisher-1"
+    echo "$network.3.3 publisher-2"
     for index in 0 1 2; do
         echo "$network.1.$((index + 1)) a-$index"
         echo "$network.2.$((index + 1)) b-$index"

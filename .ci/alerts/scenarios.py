@@ -266,9 +266,7 @@ SCENARIOS = {
     "Partition": Scenario(partial(partition_nodes, "a-", "b-"), Alert("Partition")),
     "Network": Scenario(lambda testbed: testbed.drop_datagrams("", "", percent=3), Alert("PacketLoss")),
     "Flood": Scenario(send_invalid_datagrams, Alert("InvalidDatagrams", FRONTEND)),
-    "SecondPublisher": Scenario(
-        lambda testbed: testbed.run_command("cluster start publisher-1"), Alert("PublisherChanged", "publisher-1")
-    ),
+    "Takeover": Scenario(lambda testbed: testbed.publish_update(publisher="publisher-1"), None),
     # A client follows its new port, and its demand must be invisible.
     "Rebind": Scenario(
         change_canary_port,

@@ -95,7 +95,7 @@ class Testbed:
         Path("feeds").mkdir()
         options = "--profile fleet --synthetic 1000 --max-records 20000 --clients 16 --worker-threads 1"
         options += f" --base-port 20000 --feed-directory feeds --tick-ms {30_000 // self.speedup}"
-        options += f" --set publisher_count=2 --set generation.freshness_ms={600_000 // self.speedup}"
+        options += f" --set generation.freshness_ms={600_000 // self.speedup}"
         options += f" --set generation.publish_interval_ms={300_000 // self.speedup}"
         # Stores scrub their files seven times in the retention, here every 3 minutes instead of daily.
         options += f" --set retention_seconds={7 * 180 // self.speedup}"
@@ -146,11 +146,11 @@ class Testbed:
             times[alert] = series["values"][0][0]
         return times
 
-    def publish_update(self, record_count: int = 10) -> None:
+    def publish_update(self, record_count: int = 10, publisher: str = "publisher-0") -> None:
         self.update_count += 1
         hosts = (f"update-{self.update_count}-{index}.example\n" for index in range(record_count))
         Path("update.txt").write_text("".join(hosts))
-        run_tool(self.binary, "publish", "--update", "update.txt", "--config", "cluster/nodes/publisher-0/config.toml")
+        run_tool(self.binary, "publish", "--update", "update.txt", "--config", f"cluster/nodes/{publisher}/config.toml")
 
     def restart_canary(self) -> None:
         self.run_command("cluster down agent")

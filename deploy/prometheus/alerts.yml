@@ -14,14 +14,7 @@ groups:
           * on (instance) group_left (node) topk by (instance) (1, last_over_time(blindlist_ready[7d]))
           or on (instance) up{job="blindlist"} == 0
       - alert: BlindlistProcessDown
-        # A standby publisher does not run. A publisher's successor has the same generation and another name.
-        expr: >-
-          blindlist:down
-          unless (blindlist:down{node=~"publisher-.*"} and on (generation) blindlist_ready{role="publisher"}
-            unless on (generation, node) blindlist_ready)
-          unless (blindlist:down{node=~"publisher-.*"}
-            unless on (generation, node) topk by (generation) (1, last_over_time(blindlist_clock_timestamp_seconds{role="publisher"}[7d]))
-            and on (generation) last_over_time(blindlist_clock_timestamp_seconds{role="publisher"}[7d]))
+        expr: blindlist:down
         for: 2m
         labels: {severity: warning, kind: cause}
         annotations:
@@ -56,14 +49,6 @@ groups:
         annotations:
           runbook: docs/operations.md#replace-a-machine
           summary: "{{ $labels.node }} was killed, panicked or lost power, and has restarted. Read its log and the kernel's."
-      - alert: BlindlistPublisherChanged
-        expr: >-
-          blindlist_ready{role="publisher"} == 1
-          and on (generation) count by (generation) (max by (generation, node) (max_over_time(blindlist_ready{role="publisher"}[10m])) == 1) > 1
-        labels: {severity: warning, kind: cause}
-        annotations:
-          runbook: docs/operations.md#status
-          summary: "{{ $labels.node }} has replaced another publisher. Check its feeds, and that the mirrors serve its files."
       - alert: BlindlistHistoryConflict
         expr: blindlist_history_conflict == 1
         for: 1m
@@ -174,11 +159,8 @@ groups:
       - record: blindlist:explained_silence
         expr: group by (generation, node) (blindlist:down or ALERTS{alertname="BlindlistKeyInvalid"})
       - record: blindlist:silent_link
-        # A publisher that a store has never heard, or whose successor it hears, is a standby.
         expr: >-
           blindlist:link_rate == 0
-          unless blindlist_peer_received_datagrams_total{peer=~"publisher-.*"} == 0
-          unless (blindlist:link_rate{peer=~"publisher-.*"} and on (instance) blindlist:link_rate{peer=~"publisher-.*"} > 0)
           unless on (generation, node) blindlist:explained_silence
           unless on (generation, peer) label_replace(blindlist:explained_silence, "peer", "$1", "node", "(.+)")
       - record: blindlist:isolated
@@ -343,7 +325,7 @@ groups:
         labels: {severity: warning, kind: impact}
         annotations:
           runbook: docs/versions.md#recovery
-          summary: The store has not heard both other stores, or the only publisher, since its start. New versions may stop.
+          summary: The store has not heard both other stores, or a confirmed leader, since its start. New versions may stop.
       - alert: BlindlistStoreNeedsPeer
         expr: blindlist_awaited_store == 1
         for: 1m
@@ -401,6 +383,14 @@ groups:
         annotations:
           runbook: docs/versions.md#freshness
           summary: The frontend lacks a store quorum or the newest version, and refuses when its lease ends.
+      - alert: BlindlistNoLeader
+        # The range keeps the alert while every publisher is down.
+        expr: group by (generation) (last_over_time(blindlist_publisher_leader[1h])) unless on (generation) blindlist_publisher_leader == 1
+        for: 2m
+        labels: {severity: critical, kind: impact}
+        annotations:
+          runbook: docs/versions.md#election
+          summary: No publisher leads, so no version is saved. An election needs half of the publishers, and two voting stores of each operator.
       - alert: BlindlistListOld
         # One alert for all nodes, since a dead publisher affects every store and frontend.
         expr: count(blindlist_list_age_seconds > 15 * 60 unless on (instance) ALERTS{alertname="BlindlistClockWrong"})

@@ -295,20 +295,23 @@ tests:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 30m
         exp_samples: [{labels: '{alertname="BlindlistKeyRejected"}', value: 1}]
-  # The publisher of generation 1 dies beside its standby, and beside generation 2, whose standby has taken over.
+  # Both leaders die. Only in generation 2 does the standby take over.
   - interval: 1m
     input_series:
       - {series: 'up{job="blindlist", instance="failing", generation="1", node="publisher-0"}', values: 1x5 0x24}
-      - {series: 'up{job="blindlist", instance="standby", generation="1", node="publisher-1"}', values: 0x30}
-      - {series: 'up{job="blindlist", instance="replaced", generation="2", node="publisher-0"}', values: 0x30}
-      - {series: 'blindlist_ready{instance="failing", generation="1", node="publisher-0", role="publisher"}', values: 1x5 stale}
-      - {series: 'blindlist_ready{instance="healthy", generation="2", node="publisher-1", role="publisher"}', values: 1x30}
-      - {series: 'blindlist_clock_timestamp_seconds{instance="failing", generation="1", node="publisher-0", role="publisher"}', values: 0+60x5 stale}
-      - {series: 'blindlist_clock_timestamp_seconds{instance="healthy", generation="2", node="publisher-1", role="publisher"}', values: 0+60x30}
+      - {series: 'up{job="blindlist", instance="replaced", generation="2", node="publisher-0"}', values: 1x5 0x24}
+      - {series: 'blindlist_publisher_leader{instance="failing", generation="1"}', values: 1x5 stale}
+      - {series: 'blindlist_publisher_leader{instance="standby", generation="1"}', values: 0x30}
+      - {series: 'blindlist_publisher_leader{instance="replaced", generation="2"}', values: 1x5 stale}
+      - {series: 'blindlist_publisher_leader{instance="successor", generation="2"}', values: 0x6 1x23}
     promql_expr_test:
-      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+      - {expr: ALERTS, eval_time: 5m, exp_samples: []}
+      - expr: count by (alertname, generation) (ALERTS{alertstate="firing"})
         eval_time: 10m
-        exp_samples: [{labels: '{alertname="BlindlistProcessDown", instance="failing"}', value: 1}]
+        exp_samples:
+          - {labels: '{alertname="BlindlistProcessDown", generation="1"}', value: 1}
+          - {labels: '{alertname="BlindlistProcessDown", generation="2"}', value: 1}
+          - {labels: '{alertname="BlindlistNoLeader", generation="1"}', value: 1}
   - interval: 1m
     input_series:
       - {series: 'blindlist_damaged_files_total{instance="healthy"}', values: 1x30}

@@ -198,7 +198,7 @@ class Deployment:
 
     def __init__(self, plan_options, tmpfs_size=None, max_records=20000, **spec_fields):
         run_shell(
-            f"blindlist plan --records {max_records} --machines 3 --machine-cpus 2 --scan-rate 1 {plan_options} --output plan"
+            f"blindlist plan --publishers 1 --records {max_records} --machines 3 --machine-cpus 2 --scan-rate 1 {plan_options} --output plan"
         )
         text = open("plan/spec.toml").read()
         for name, value in spec_fields.items():

@@ -82,7 +82,7 @@ def create_client_network(name, index, families=(4,)):
 
 def start_placed_cluster(address, host_fields="", options="--synthetic 1000"):
     """Starts all servers of a `fleet` cluster on one host with `address`. The tick is 2 s."""
-    processes = ["publisher-*"] + [f"{party}-{role}-*" for party in "ab" for role in ("store", "worker", "frontend")]
+    processes = ["publisher-0"] + [f"{party}-{role}-*" for party in "ab" for role in ("store", "worker", "frontend")]
     Path("placement.toml").write_text(
         f'[hosts.server]\naddress = "{address}"\n{host_fields}\nprocesses = {json.dumps(processes)}\n'
     )
@@ -144,6 +144,7 @@ def read_unit_setting(name):
 def read_runbook_blocks(*headings):
     """Returns the first sh block after each of `headings` in docs/operations.md."""
     text = get_source_path("docs/operations.md").read_text()
+    text = text.replace("blindlist plan ", "blindlist plan --publishers 1 ")
     pattern = r"^#+ {}\n.*?^```sh\n(.*?)^```"
     return "".join(re.search(pattern.format(re.escape(heading)), text, re.M | re.S)[1] for heading in headings)
 
@@ -257,7 +258,7 @@ def start_fast_cluster(directory="cluster", base_port=20000, options="", agent_l
     run_shell(
         f"blindlist cluster generate --dir {directory} --profile fleet --synthetic 1000 --max-records 20000 --clients 16 "
         f"--worker-threads 1 --base-port {base_port} --tick-ms 3000 --set generation.freshness_ms=60000 "
-        f"--set generation.publish_interval_ms=30000 {options}"
+        f"--set generation.publish_interval_ms=30000 --set publisher_count=1 {options}"
     )
     if agent_lines:
         with open(f"{directory}/nodes/agent/config.toml", "a") as file:

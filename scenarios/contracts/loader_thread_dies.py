@@ -36,6 +36,7 @@ class MirrorHandler(http.server.SimpleHTTPRequestHandler):
 def has_bug():
     run_shell(
         "blindlist cluster generate --dir cluster --profile fleet --synthetic 2200000 --clients 16 --base-port 20000 --no-agent"
+        " --set publisher_count=1"
     )
     stores = " ".join(f"{party}-store-{index}" for party in "ab" for index in range(3))
     run_shell(f"blindlist cluster start --dir cluster publisher-0 {stores}")

@@ -131,7 +131,7 @@ class Cluster:
             directory,
             *(
                 f"--profile fleet --no-agent --tick-ms {tick_ms} --clients 40 --synthetic {record_count} "
-                f"--worker-threads 1 --base-port {base_port} {options}"
+                f"--worker-threads 1 --base-port {base_port} --set publisher_count=1 {options}"
             ).split(),
         )
 
@@ -195,7 +195,7 @@ class Deployment:
         self.directory, self.client_file = directory, f"{directory}/publisher/g1/public/client.toml"
         self.filter_directory = f"{directory}/publisher/data/g1/publisher-0/filters"
         self.run_script(f"""
-            blindlist plan --clients 100 --records 10000 --machines 3 --machine-cpus 2 --tick-ms {tick_ms} --generation 1 --output plan
+            blindlist plan --publishers 1 --clients 100 --records 10000 --machines 3 --machine-cpus 2 --tick-ms {tick_ms} --generation 1 --output plan
             for party in publisher a b; do
                 blindlist init site --dir $party/$site --party $party --plan plan --addresses <(print_addresses) \\
                     --base-port 20000 "${{rehearsal_options[@]}}"

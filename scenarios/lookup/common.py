@@ -366,7 +366,8 @@ def sum_slots(rows):
 class Cluster:
     """A cluster of `blindlist cluster` in the directory `cluster`, without its agent."""
 
-    def __init__(self, options, edit_configuration=None):
+    def __init__(self, options, edit_configuration=None, has_standbys=False):
+        options += "" if has_standbys else " --set publisher_count=1"
         run_shell(f"blindlist cluster generate --dir cluster --base-port 14000 --no-agent --worker-threads 1 {options}")
         self.spec = tomllib.load(open("cluster/public/spec.toml", "rb"))
         self.tick_seconds = self.spec["generation"]["request_interval_ms"] / 1000
@@ -471,7 +472,7 @@ update_parties() { for party in publisher a b; do blindlist init push --dir $par
     client_file, filter_source = "client.toml", "publisher/data/g1/publisher-0/filters"
 
     def __init__(self, plan_options, record_count=1000):
-        self.run_shell(f"""blindlist plan --records 10000 --machines 3 --machine-cpus 2 --scan-rate 1 {plan_options} --output plan
+        self.run_shell(f"""blindlist plan --publishers 1 --records 10000 --machines 3 --machine-cpus 2 --scan-rate 1 {plan_options} --output plan
             for party in publisher a b; do
                 blindlist init site --dir $party/$site --party $party --plan plan --addresses <(print_addresses) --base-port 20000 "${{rehearsal_options[@]}}"
                 blindlist init push --dir $party/$site; sign_offline $party --new-root; done

@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# OPS2 (bug 1222): the unit restarts a node unless its configuration is invalid or it is a fenced publisher.
+# OPS2 (bug 1222): the unit restarts a node unless its configuration is invalid.
 # Trigger: the unit of an empty store starts while `init push --seed` transfers the seed file to it over a slow connection.
 # Control: it starts after the transfer.
 source "$(dirname "$0")/common.sh"

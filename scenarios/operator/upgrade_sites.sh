@@ -15,7 +15,7 @@ source "$(dirname "$0")/common.sh"
 use_earlier_release "$1"
 for name in operations keys; do git -C "$BLINDLIST_SRC" show "$commit:docs/$name.md" 2>/dev/null; done >old-manual.md
 cat "$page" "$BLINDLIST_SRC/docs/keys.md" >new-manual.md
-page=old-manual.md status_timeout=120
+page=old-manual.md status_timeout=120 plan_options=""
 has_section() { [[ -n $(print_block "$1") ]]; }
 has_key_statements=false
 has_section "A stolen key" && has_key_statements=true

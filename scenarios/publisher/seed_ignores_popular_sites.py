@@ -13,7 +13,7 @@ RUNBOOK = """
 source "$BLINDLIST_SRC/deploy/rehearsal.sh"
 set -e
 site=g1
-blindlist plan --clients 1000 --records 10000 --machines 3 --machine-cpus 2 --tick-ms 5000 --generation 1 --output plan
+blindlist plan --publishers 1 --clients 1000 --records 10000 --machines 3 --machine-cpus 2 --tick-ms 5000 --generation 1 --output plan
 for party in publisher a b; do
     blindlist init site --dir $party/$site --party $party --plan plan --addresses <(print_addresses) --base-port 20000 "${rehearsal_options[@]}"
     if [[ $party == publisher ]]; then

@@ -1,4 +1,4 @@
-"""ANS5: a publisher that starts fences any earlier one, which exits.
+"""ANS5: a publisher that returns follows its successor.
 
 publisher-0 restarts while it is cut off, the standby takes over, and the partition ends.
 With --control publisher-0 does not restart.
@@ -7,7 +7,7 @@ With --control publisher-0 does not restart.
 import signal
 import time
 
-from common import IS_CONTROL, Cluster, log_message, run_test
+from common import IS_CONTROL, Cluster, log_message, run_test, wait_until
 
 
 def run_scenario(root):
@@ -25,12 +25,17 @@ def run_scenario(root):
     cluster.publish_update({"standby.example": "standby"}, "publisher-1")
     partition_file.unlink()
     cluster.processes["publisher-0"].send_signal(signal.SIGURG)
-    time.sleep(15)
-    exit_codes = {name: cluster.processes[name].poll() for name in ("publisher-0", "publisher-1")}
-    log_message(f"exit codes: {exit_codes}")
-    if exit_codes["publisher-1"] is not None:
-        return f"the later publisher has exited: {cluster.read_log('publisher-1').splitlines()[-1]}"
-    return None if exit_codes["publisher-0"] is not None else "the earlier publisher has not exited"
+
+    def get_details(name: str) -> dict:
+        return (cluster.get_status(name) or {}).get("details", {})
+
+    epoch = get_details("publisher-1")["epoch"]
+    is_following = wait_until(lambda: get_details("publisher-0").get("is_following"), 30)
+    time.sleep(10)
+    log_message(f"exited: {cluster.list_exited_nodes()}")
+    if get_details("publisher-1").get("epoch") != epoch:
+        return f"the successor has lost its epoch: {cluster.read_log('publisher-1').splitlines()[-1]}"
+    return None if is_following else "the earlier publisher does not follow"
 
 
 run_test(run_scenario)

@@ -24,7 +24,7 @@ def run_scenario(root: Path) -> str | None:
         paused_process.send_signal(signal.SIGSTOP)
     if leader == "publisher-1":
         cluster.start_node(leader)
-        wait_until(lambda: cluster.is_ready(leader), 30, "the standby does not lead")
+        wait_until(lambda: cluster.is_ready(leader), 30, "the standby is not ready")
     confirmed_version = cluster.publish_update({"confirmed.example": "confirmed"}, leader)
     time.sleep(8)
     command = [PROGRAM, "export", "--config", cluster.get_config(node), "--seed-file", cluster.root / "backup.seed"]

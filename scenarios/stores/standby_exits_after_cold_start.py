@@ -1,6 +1,6 @@
-"""DUR10, docs/versions.md "Agreement": a standby that is started by hand takes over.
+"""DUR10, docs/versions.md "Agreement": a standby that starts while no publisher leads takes over.
 
-A fenced publisher stays stopped as the standby for longer than the retention. Meanwhile all other nodes restart once
+A former leader stays stopped for longer than the retention. Meanwhile all other nodes restart once
 with intact disks. With --control they do not.
 """
 

@@ -86,7 +86,7 @@ pub enum NotReadyCause {
     NoStoreHeard,
     #[strum(to_string = "a write to data_directory has stalled")]
     DiskStalled,
-    #[strum(to_string = "is not the leading publisher")]
+    #[strum(to_string = "neither leads nor follows a leading publisher")]
     NotLeader,
     #[strum(to_string = "does not vouch")]
     NotVouching,

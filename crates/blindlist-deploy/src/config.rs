@@ -180,7 +180,11 @@ impl NodeFile {
     /// Records that the deployment has a list.
     pub fn remove_new_list_marker(&self) -> Result<(), ApiError> {
         let path = self.get_new_list_marker();
-        if path.exists() { fs::remove_file(&path).map_err(wrap_file_error("remove", &path)) } else { Ok(()) }
+        // Another publisher or thread may remove it at the same time.
+        let result = if path.exists() { fs::remove_file(&path) } else { Ok(()) };
+        result
+            .or_else(|error| if path.exists() { Err(error) } else { Ok(()) })
+            .map_err(wrap_file_error("remove", &path))
     }
 
     /// Reads the file at `path` and the files that it refers to.

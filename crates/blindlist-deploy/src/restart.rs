@@ -144,7 +144,7 @@ impl RestartChecker {
             .filter(move |(index, _)| index / size == block)
     }
 
-    /// While a store is down, only a publisher that has kept running lets another store of its operator restart.
+    /// While a store is down, only publishers that have kept running let another store of its operator restart.
     fn check_publisher(&self, node: NodeId) -> Option<String> {
         let has_leader = self.nodes.iter().any(|(other, view)| other.role == Role::Publisher && view.health.is_ready);
         if !self.nodes.get(&node)?.has_report && !has_leader {

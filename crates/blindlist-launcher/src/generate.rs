@@ -46,7 +46,7 @@ pub struct ClusterOptions {
     pub placement: Option<Placement>,
     /// The worker settings. `threads` defaults to the host's CPUs divided among its workers.
     pub worker: WorkerSection,
-    /// The directory that the first publisher watches.
+    /// The directory that the publishers watch.
     pub feed_directory: Option<PathBuf>,
 }
 

@@ -68,9 +68,9 @@ impl LocalCluster {
         Ok(self.query_process(self.find_entry(name.into())?))
     }
 
-    /// Waits until every process that [`start_all`](Self::start_all) starts is ready. Fails if one has exited.
+    /// Waits until every selected process is ready. Fails if one has exited.
     pub fn wait_until_ready(&self, timeout: Duration) -> Result<(), ClusterError> {
-        self.wait_for_processes(&self.get_default_processes(), timeout)
+        self.wait_for_processes(&self.get_process_names(), timeout)
     }
 
     /// Waits until each of `names` is ready. Fails if one has exited.
@@ -113,7 +113,7 @@ impl LocalCluster {
         })
     }
 
-    fn query_process(&self, entry: &ProcessEntry) -> ProcessStatus {
+    pub(crate) fn query_process(&self, entry: &ProcessEntry) -> ProcessStatus {
         let (name, node) = (entry.name, entry.name.get_node());
         let state = self.get_state(name);
         let is_remote = state == ProcessState::Stopped && !entry.management_address.ip().is_loopback();

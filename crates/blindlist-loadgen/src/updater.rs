@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use blindlist_api::ApiError;
 use blindlist_api::publisher_api::{PublishOptions, PublishReport, publish_changes, publish_with_expressions};
+use blindlist_launcher::LocalCluster;
 use blindlist_launcher::synthetic::DetailSizes;
 use blindlist_protocol::{MIN_RESTORE_DISTANCE, is_start_number};
 use blindlist_runtime::{Time, read_clock};
@@ -38,6 +39,8 @@ pub(crate) struct VersionRecord {
 /// The only writer of a list during a run.
 pub(crate) struct Updater {
     socket_path: PathBuf,
+    /// The local cluster, whose leader replaces `socket_path`.
+    pub cluster: Option<LocalCluster>,
     options: PublishOptions,
     /// The expression of every exception that is published, by hash.
     exceptions: BTreeMap<[u8; 32], Box<str>>,
@@ -61,8 +64,15 @@ impl Updater {
         timeout: Duration,
         interrupt: &AtomicBool,
     ) -> Result<Self, LoadError> {
-        let mut updater =
-            Self { socket_path, options, exceptions, step, started_step: step, versions: BTreeMap::new() };
+        let mut updater = Self {
+            socket_path,
+            cluster: None,
+            options,
+            exceptions,
+            step,
+            started_step: step,
+            versions: BTreeMap::new(),
+        };
         let deadline = read_clock().time + timeout;
         if list.is_some() {
             updater.check_list_is_synthetic(<DetailSizes as clap::ValueEnum>::value_variants(), deadline, interrupt)?;
@@ -156,10 +166,15 @@ impl Updater {
     fn poll_version(&mut self, stop: &AtomicBool) -> Result<(), LoadError> {
         let end_time = read_clock().time + POLL_INTERVAL;
         let options = PublishOptions { dry_run: true, timeout: POLL_TIMEOUT, ..PublishOptions::default() };
-        if let Ok(report) = publish_changes(&self.socket_path, &[], options) {
+        if let Ok(report) = publish_changes(&self.find_socket(), &[], options) {
             self.record_versions(report.version, self.step..=self.step);
         }
         sleep_for(end_time - read_clock().time, stop).then_some(()).ok_or(LoadError::Interrupted)
+    }
+
+    fn find_socket(&self) -> PathBuf {
+        let find_leader = |cluster: &LocalCluster| cluster.get_api_socket(cluster.find_publisher());
+        self.cluster.as_ref().map_or_else(|| self.socket_path.clone(), find_leader)
     }
 
     /// Assigns `steps` to the unrecorded versions up to `last_version`.
@@ -205,7 +220,7 @@ impl Updater {
         options: PublishOptions,
         stop: &AtomicBool,
     ) -> Result<PublishReport, LoadError> {
-        let ((sender, receiver), socket_path) = (mpsc::channel(), self.socket_path.clone());
+        let ((sender, receiver), socket_path) = (mpsc::channel(), self.find_socket());
         let get_expression = |change: &Change| self.exceptions.get(&change.hash()).cloned().unwrap_or_default();
         let expressions = Vec::from_iter(changes.iter().filter(|_| !self.exceptions.is_empty()).map(get_expression));
         thread::spawn(move || {

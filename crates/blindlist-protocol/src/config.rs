@@ -62,7 +62,7 @@ pub struct Replication {
     /// Stores stop vouching for a version that they have held for this long, so that nobody can freeze the list.
     #[serde(default = "get_default_max_version_age_seconds")]
     pub max_version_age_seconds: u64,
-    /// The addresses at which a publisher may run. The one that started last fences the others.
+    /// The addresses of the publishers, which elect a leader.
     pub publishers: Vec<SocketAddr>,
     /// The stores' replication sockets, indexed by operator.
     pub stores: [[SocketAddr; STORE_COUNT]; 2],

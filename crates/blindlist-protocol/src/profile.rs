@@ -186,7 +186,7 @@ impl DeploymentSpec {
             generation,
             settings: profile.create_settings(request_interval_ms, client_count),
             cell_count: 1,
-            publisher_count: 1,
+            publisher_count: if is_fleet { 3 } else { 1 },
             replication_interval_ms: 50,
             replication_lane_bytes: 0,
             publisher_lane_bytes: 0,

@@ -99,7 +99,7 @@ impl Default for Parameters {
 }
 
 impl Parameters {
-    /// Varies the slots, the coding or pool, the frontend groups, the tick, the prefilter, the datagram size and the standby publisher.
+    /// Varies the slots, the coding or pool, the frontend groups, the tick, the prefilter, the datagram size and the publishers.
     pub(crate) fn draw(random: &mut dyn Random) -> Self {
         let mut parameters = Self { client_count: choose(random, &[1, 2, 2]), ..Self::default() };
         match random.next_below(8) {
@@ -134,7 +134,7 @@ impl Parameters {
             parameters.use_pool(worker_count, spare_count);
         }
         parameters.reseed_probability = choose(random, &[0.0, 0.0, 0.0, 0.15]);
-        parameters.spec.publisher_count = choose(random, &[1, 2, 2]);
+        parameters.spec.publisher_count = choose(random, &[1, 2, 3]);
         parameters
     }
 

@@ -120,13 +120,19 @@ impl Publications {
         if *list == expected { Ok(()) } else { Err("differs from its parent with its update applied".to_owned()) }
     }
 
-    /// Collects outcomes, checks each reported version against `ledger`, and submits the update that is due.
-    pub fn exchange_updates(&mut self, cluster: &mut Cluster, ledger: &Ledger) -> Result<(), String> {
+    /// Collects outcomes, checks each reported version against `ledger`, and submits the update that is due to
+    /// the leaders and, once, to `takeover_host`.
+    pub fn exchange_updates(
+        &mut self,
+        cluster: &mut Cluster,
+        ledger: &Ledger,
+        takeover_host: &mut Option<HostId>,
+    ) -> Result<(), String> {
         if cluster.get_time() >= self.next_time {
             self.set_interval(cluster.get_time(), self.interval);
             self.requested.get_or_insert(if self.random.next_below(20) == 0 { 100 } else { 0 });
         }
-        // Each running publisher gets its own update, so that two of them compete for one version number.
+        // Each publisher that takes itself for the leader gets its own update, so that two of them compete for one version number.
         for host in cluster.list_role(Role::Publisher) {
             // A process that has been replaced has no outcome for its update, which may or may not be saved.
             if cluster.get_start_count(host)
@@ -134,12 +140,23 @@ impl Publications {
             {
                 self.pending.remove(&host);
             }
-            cluster.world.with_node(host, |process, _| self.serve_publisher(host, process, ledger)).transpose()?;
+            let is_writer = cluster.get_publisher_status(host).is_some_and(|status| status.is_leader)
+                || takeover_host.take_if(|target| *target == host && self.requested.is_some()).is_some();
+            cluster
+                .world
+                .with_node(host, |process, _| self.serve_publisher(host, process, ledger, is_writer))
+                .transpose()?;
         }
         Ok(())
     }
 
-    fn serve_publisher(&mut self, host: HostId, process: &mut Process, ledger: &Ledger) -> Result<(), String> {
+    fn serve_publisher(
+        &mut self,
+        host: HostId,
+        process: &mut Process,
+        ledger: &Ledger,
+        is_writer: bool,
+    ) -> Result<(), String> {
         let Process::Publisher(publisher) = process else { return Ok(()) };
         while let Some((id, result)) = publisher.poll_outcome() {
             let pending = self.pending.remove(&host).filter(|&(expected, _)| expected == id);
@@ -154,7 +171,7 @@ impl Publications {
             self.acknowledged_count += 1;
             self.requested = None;
         }
-        if let Some(extra_record_count) = self.requested.filter(|_| !self.pending.contains_key(&host)) {
+        if let Some(extra_record_count) = self.requested.filter(|_| is_writer && !self.pending.contains_key(&host)) {
             let mut update = self.draw_update(extra_record_count);
             if let Some(version) = ledger.get_version(ledger.get_newest_number()) {
                 self.add_collisions(&mut update, version.manifest());

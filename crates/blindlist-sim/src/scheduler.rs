@@ -148,7 +148,8 @@ impl Scheduler {
             }
             (Schedule::Tolerated, 1) | (Schedule::Unrestricted, 0) => Some(Fault::Flood),
             (Schedule::Tolerated, _) => self.draw_tolerated_fault(simulation),
-            (_, 1 | 10) if cluster.parameters().spec.publisher_count > 1 => Some(Fault::SecondPublisher),
+            (_, 1) if cluster.parameters().spec.publisher_count > 1 => Some(Fault::Takeover),
+            (_, 10) => Some(self.draw_publication_fault(cluster)),
             (_, 2 | 11) => Some(Fault::Network(self.draw_conditions())),
             (_, 3..6 | 12) => {
                 let (first, second) = (self.draw_hosts(cluster), self.draw_hosts(cluster));
@@ -166,6 +167,19 @@ impl Scheduler {
                 };
                 Some(Fault::Hosts(hosts, fault))
             }
+        }
+    }
+
+    /// Returns a fault of the leader, or a cut between the operators, none of which stops versions beside a standby.
+    fn draw_publication_fault(&mut self, cluster: &Cluster) -> Fault {
+        let mut leaders = cluster.list_role(Role::Publisher);
+        leaders.retain(|&host| cluster.is_serving(host));
+        let [a, b] = Operator::BOTH.map(|operator| cluster.list_nodes(operator, Role::Store));
+        match self.random.next_below(4) {
+            0 => Fault::Hosts(leaders, HostFault::StalledDisk),
+            1 => Fault::Hosts(leaders, self.draw_host_fault()),
+            2 => Fault::Partition(leaders, a),
+            _ => Fault::Partition(a, b),
         }
     }
 

@@ -2,7 +2,7 @@
 
 use std::sync::mpsc::{self, Receiver, Sender};
 use std::sync::{Arc, Mutex};
-use std::time::UNIX_EPOCH;
+use std::time::{Duration, UNIX_EPOCH};
 
 use blindlist_runtime::lock;
 use blindlist_table::{Applied, ChangeCounts, Metadata, Table};
@@ -69,6 +69,12 @@ pub trait VersionWriter: Send + Sync {
 
     /// Runs `query` without waiting for a version that is being saved, or drops it.
     fn submit_query(&self, query: Query);
+
+    /// Returns the Unix time since which the node has been the leader or a candidate, or `None` while it is a standby.
+    /// The default stands for the first reading of the feed directory.
+    fn get_term_start(&self) -> Option<Duration> {
+        Some(Duration::MAX)
+    }
 
     /// Returns the time of an operation that starts now.
     fn read_unix_seconds(&self) -> u64 {
@@ -155,6 +161,16 @@ impl ListEditor {
     /// Replaces the popular hosts for the edits and queries that start later.
     pub fn set_popular_hosts(&self, popular_hosts: PopularHosts) {
         *lock(&self.popular_hosts) = Arc::new(popular_hosts);
+    }
+
+    pub(crate) fn get_term_start(&self) -> Option<Duration> {
+        self.writer.get_term_start()
+    }
+
+    /// Returns the context of an edit that the node plans by itself, which lapses with the term of `term_start`.
+    pub(crate) fn create_term_context(&self, term_start: Option<Duration>) -> EditContext {
+        let writer = Arc::clone(&self.writer);
+        EditContext { is_current: Arc::new(move || writer.get_term_start() == term_start), ..EditContext::default() }
     }
 
     pub(crate) fn read_unix_seconds(&self) -> u64 {

@@ -46,6 +46,12 @@ impl FeedFile {
         Ok(metadata.is_file().then(|| Self::from_metadata(path, &metadata)))
     }
 
+    /// Returns whether the file was last changed, moved or copied before the Unix time `time`.
+    pub fn is_older_than(&self, time: Duration) -> bool {
+        let (seconds, nanoseconds) = self.identity.2;
+        Duration::new(seconds.max(0) as u64, nanoseconds as u32) < time
+    }
+
     fn from_metadata(path: &Path, metadata: &fs::Metadata) -> Self {
         let identity = (metadata.ino(), metadata.len(), (metadata.ctime(), metadata.ctime_nsec()));
         Self { path: path.to_owned(), identity, modification_time: (metadata.mtime(), metadata.mtime_nsec()) }

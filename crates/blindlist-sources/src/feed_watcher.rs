@@ -14,12 +14,14 @@ use crate::feed_files::{DirectoryListing, FeedFile, may_be_temporary};
 use crate::feed_settings::{SETTINGS_FILE_NAME, WatchedSettings, normalize_settings, parse_settings};
 use crate::{
     Contents, EditContext, Failure, FeedAction, FeedBatch, FeedDirectory, FeedRefusal, HeldEntry, ListEditor,
-    PublishReport, SizeOverrides,
+    PublishReport, SizeOverrides, Update,
 };
 
 /// The name under which [`FeedsReport::feeds`] has the feed directory itself.
 pub const FEED_DIRECTORY_NAME: &str = ".";
 
+/// How often the watcher checks whether its publisher has become the leader, or a standby.
+const TERM_POLL_INTERVAL: Duration = Duration::from_millis(200);
 const OVERRIDE_FAULT_NAME: &str = "overridden";
 const MISSING_SETTINGS_FAULT: &str =
     "missing: the published settings apply until the file returns or `feeds accept feeds.toml` removes them";
@@ -70,10 +72,11 @@ impl FeedsReport {
 /// The text of each feed's fault, by name.
 type Faults = BTreeMap<String, String>;
 
-/// What this process has learned from the files.
+/// What this process has learned from the files in its present term as the leader.
 #[derive(Default)]
 struct LocalState {
-    /// The files at its first reading of the directory.
+    term_start: Option<Duration>,
+    /// The files that were there when the term began. For a standby those are all.
     initial_files: Option<Vec<FeedFile>>,
     /// The fingerprint of the last file of each feed that is not worth parsing again, and its fault.
     rejections: BTreeMap<String, (String, String)>,
@@ -132,15 +135,17 @@ impl FeedWatcher {
     /// Publishes the changed files once per `interval`.
     pub fn watch_directory(&self, interval: Duration) {
         loop {
-            let start = Instant::now();
+            let (start, term_start) = (Instant::now(), self.editor.get_term_start());
             // A slow server delays no file of the directory.
             self.poll_directory();
             self.download_feeds();
-            std::thread::sleep(interval.saturating_sub(start.elapsed()));
+            while start.elapsed() < interval && self.editor.get_term_start() == term_start {
+                std::thread::sleep(interval.saturating_sub(start.elapsed()).min(TERM_POLL_INTERVAL));
+            }
         }
     }
 
-    /// Publishes the changed files, ends the expired decisions, and refreshes the report.
+    /// Publishes the changed files, ends the expired decisions, and refreshes the report. A standby only does the last.
     pub fn poll_directory(&self) {
         if let Err(failure) = self.publish_changed_files() {
             lock(&self.file_faults).insert(FEED_DIRECTORY_NAME.into(), format!("refused: {failure}"));
@@ -156,23 +161,34 @@ impl FeedWatcher {
     /// Downloads the feeds that are due, and then polls.
     pub fn download_feeds(&self) {
         // The poll reports invalid settings.
-        if self.directory.download_feeds(self.editor.read_unix_seconds()).unwrap_or(false) {
+        if self.editor.get_term_start().is_some()
+            && self.directory.download_feeds(self.editor.read_unix_seconds()).unwrap_or(false)
+        {
             self.poll_directory();
         }
     }
 
     fn end_expired_decisions(&self) -> Result<(), Failure> {
-        if self.editor.query_list(|sources| Ok(sources.has_expired_decisions()))? {
-            self.editor.edit_list(EditContext::default(), |sources| Ok((sources.end_expired_decisions()?, ())))?;
+        let is_due = self.editor.query_list(|sources| Ok(sources.has_expired_decisions()))?;
+        if let term_start @ Some(_) = self.editor.get_term_start().filter(|_| is_due) {
+            self.editor.edit_list(self.editor.create_term_context(term_start), |sources| {
+                Ok((sources.end_expired_decisions()?, ()))
+            })?;
         }
         Ok(())
     }
 
     fn take_snapshot(&self, local: &mut LocalState) -> Result<Snapshot, Failure> {
+        let term_start = self.editor.get_term_start();
+        if term_start.is_none() || term_start != local.term_start {
+            *local = LocalState { term_start, ..LocalState::default() };
+        }
         if local.initial_files.is_none() {
             // Before the query, which waits for the leadership.
             let DirectoryListing { files, settings } = self.directory.list_files().map_err(create_directory_failure)?;
-            local.initial_files = Some(files.into_values().flatten().chain(settings.map(|(file, _)| file)).collect());
+            let files = files.into_values().flatten().chain(settings.map(|(file, _)| file));
+            local.initial_files =
+                Some(files.filter(|file| term_start.is_none_or(|time| file.is_older_than(time))).collect());
         }
         let (catalog, max_records, unix_seconds) = self
             .editor
@@ -181,7 +197,7 @@ impl FeedWatcher {
         Ok(Snapshot { listing, listing_time: Instant::now(), catalog, max_records, unix_seconds })
     }
 
-    /// Returns the other publisher that has imported `name` last, if `file` is unchanged since this process started. For
+    /// Returns the other publisher that has imported `name` last, if `file` is unchanged since this term began. For
     /// a new name, that is the publisher of any feed.
     fn find_predecessor(&self, local: &LocalState, catalog: &Catalog, name: &str, file: &FeedFile) -> Option<u64> {
         local.initial_files.iter().flatten().find(|initial| *initial == file)?;
@@ -231,6 +247,15 @@ impl FeedWatcher {
     fn publish_changed_files(&self) -> Result<(), Failure> {
         let mut local = lock(&self.local_state);
         let mut snapshot = self.take_snapshot(&mut local)?;
+        if local.term_start != self.editor.get_term_start() {
+            // A starting publisher has become the leader while the query waited.
+            snapshot = self.take_snapshot(&mut local)?;
+        }
+        if local.term_start.is_none() {
+            lock(&self.file_faults).clear();
+            self.has_polled.store(false, Ordering::Release);
+            return Ok(());
+        }
         let mut settings = self.choose_settings(&local, &snapshot, false).map_err(create_directory_failure)?;
         let download_faults = self.directory.add_downloads(&mut snapshot.listing, &mut settings.feeds);
         let (files, feeds) = (&snapshot.listing.files, &snapshot.catalog.feeds);
@@ -265,8 +290,10 @@ impl FeedWatcher {
             };
             faults.extend(result.err().map(|fault| (name.clone(), fault)));
         }
-        if !batch.is_empty() {
-            for (name, refusal) in self.publish_batch(batch, EditContext::default())?.1 {
+        let context = self.editor.create_term_context(local.term_start);
+        // The write would make a publisher that has been deposed meanwhile take over again.
+        if !batch.is_empty() && (context.is_current)() {
+            for (name, refusal) in self.publish_batch(batch, context)?.1 {
                 if let FeedRefusal::Outdated(_) = refusal {
                     local.rejections.insert(name.clone(), (fingerprints[&name].clone(), refusal.to_string()));
                 }
@@ -403,6 +430,10 @@ impl FeedWatcher {
     /// be those of a file that has never been imported.
     pub fn reset_list(&self, context: EditContext, overrides: SizeOverrides) -> Result<PublishReport, Failure> {
         if !context.dry_run {
+            if self.editor.get_term_start().is_none() {
+                // Only the leader knows the faults of its files, and any write makes a standby the leader.
+                self.editor.edit_list(EditContext::default(), |_| Ok((Update::default(), ())))?;
+            }
             self.publish_changed_files()?;
         }
         let mut report = self.read_report()?;

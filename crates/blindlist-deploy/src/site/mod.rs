@@ -185,7 +185,8 @@ impl Site {
         table.try_into().map_err(|error| create_invalid_file_error(&path, error))
     }
 
-    fn get_site_file(&self) -> PathBuf {
+    /// Returns the path of `site.toml`.
+    pub fn get_site_file(&self) -> PathBuf {
         self.get_file("site")
     }
 

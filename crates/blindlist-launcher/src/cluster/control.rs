@@ -34,11 +34,11 @@ struct PidFile {
 }
 
 impl LocalCluster {
-    /// Starts each selected process that is not running, except for standby publishers, and returns their names.
+    /// Starts each selected process that is not running, and returns their names.
     ///
     /// After an error, none of the processes that this call started is running.
     pub fn start_all(&self) -> Result<Vec<ProcessName>, ClusterError> {
-        self.start_processes(&self.get_default_processes())
+        self.start_processes(&self.get_process_names())
     }
 
     /// Starts a process unless it is running. Does not wait until it is ready.
@@ -116,15 +116,6 @@ impl LocalCluster {
         let tail = self.read_pid_file(name).and_then(|file| read_log_tail(&log_path, file.log_offset).ok());
         let cause = tail.as_deref().and_then(find_exit_cause).unwrap_or("its log names no cause").to_owned();
         Err(ClusterError::Exited { name, cause, log_path })
-    }
-
-    /// Returns the selected processes without standby publishers, which would fence the active one.
-    pub fn get_default_processes(&self) -> Vec<ProcessName> {
-        let publisher = self.find_publisher();
-        self.get_process_names()
-            .into_iter()
-            .filter(|&name| name == publisher || !name.has_role(Role::Publisher))
-            .collect()
     }
 
     pub(crate) fn find_process(&self, name: ProcessName) -> Option<ProcessIdentity> {

@@ -16,6 +16,7 @@ use blindlist_api::ProcessName;
 use blindlist_api::publisher_api::{PublishOptions, PublishReport, publish_changes};
 use blindlist_deploy::StoreDirectories;
 use blindlist_deploy::config::{create_invalid_file_error, read_toml};
+use blindlist_deploy::reports::RoleReport;
 use blindlist_protocol::{ClientConfig, DeploymentSpec, NodeId, Operator, Role, Trust};
 use blindlist_server::Edit;
 use blindlist_service::ProcessState;
@@ -191,12 +192,19 @@ impl LocalCluster {
         Ok(StoreDirectories { paths, trust: Trust::new(&self.read_client_config()?.trust)? })
     }
 
-    /// Returns the publisher that runs, or the first one if none does.
+    /// Returns the leader. Without one it returns the first publisher that runs, which takes over for a write.
     pub fn find_publisher(&self) -> ProcessName {
-        let mut publishers = self.iter_entries().map(|entry| entry.name).filter(|name| name.has_role(Role::Publisher));
-        publishers
-            .find(|&name| self.get_state(name) == ProcessState::Running)
-            .unwrap_or(NodeId::new_publisher(0).into())
+        let is_running =
+            |name: ProcessName| name.has_role(Role::Publisher) && self.get_state(name) == ProcessState::Running;
+        let running: Vec<_> = self.iter_entries().filter(|entry| is_running(entry.name)).collect();
+        // A deposed leader that has not heard of its successor has the lower epoch.
+        let get_rank =
+            |entry: &&&ProcessEntry| match self.query_process(entry).report?.details.process.as_server()?.role {
+                RoleReport::Publisher { ref status, .. } => Some((status.epoch, status.is_following)),
+                _ => None,
+            };
+        let entry = if running.len() > 1 { running.iter().rev().max_by_key(get_rank) } else { running.first() };
+        entry.map_or(NodeId::new_publisher(0).into(), |entry| entry.name)
     }
 
     /// Publishes `changes` and waits until the version is saved.

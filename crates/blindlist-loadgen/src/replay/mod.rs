@@ -140,7 +140,10 @@ pub fn run_replay(
     let exceptions = workload.sources.iter().flat_map(|source| source.exceptions.clone()).collect();
     let connect =
         |socket_path| Updater::connect(socket_path, 0, list, exceptions, overrides, run.get_timeout(), interrupt);
-    let updater = run.publisher_socket.clone().map(connect).transpose()?;
+    let mut updater = run.publisher_socket.clone().map(connect).transpose()?;
+    if let Some((updater, cluster)) = updater.as_mut().zip(cluster.as_ref()) {
+        updater.cluster = Some(LocalCluster::open(cluster.directory())?);
+    }
     let min_version = updater.as_ref().and_then(Updater::get_newest_version).unwrap_or(1);
     pool.wait_until_ready(min_version, None, &run, interrupt)?;
     let clock = RunClock::new_before_start(run.start_unix_ms)?;

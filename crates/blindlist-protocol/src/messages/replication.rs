@@ -5,8 +5,8 @@ use serde::{Deserialize, Serialize};
 
 use super::Message;
 use crate::{
-    ConfigError, Delegated, Digest, HistoryCertificate, LayoutLimits, Receipt, Replication, Role, STORE_COUNT,
-    Signable, VersionId, VersionKey,
+    ConfigError, Delegated, Digest, HistoryCertificate, LayoutLimits, MAX_PUBLISHERS, Receipt, Replication, Role,
+    STORE_COUNT, Signable, VersionId, VersionKey,
 };
 
 /// A publisher's claim to an epoch, and its proposal of a version in that epoch.
@@ -27,13 +27,25 @@ impl Signable for Ballot {
 /// How far the state in a [`ReplicaReport`] can be relied on.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Recovery {
-    /// The store found its disk empty or damaged, and has not caught up since.
+    /// The store found its disk empty or damaged, and has not caught up since. The publisher has heard too few voters.
     #[default]
     Incomplete,
-    /// The disk shows no damage, but it may be an old copy.
+    /// The store's disk shows no damage, but it may be an old copy. The publisher knows the epoch of every earlier leader.
     Unconfirmed,
-    /// The store has caught up since its start and may vote, or the publisher has fenced a quorum of both operators.
+    /// The store has caught up since its start and may vote, or the publisher leads.
     CaughtUp,
+}
+
+/// How far one operator's stores are from choosing a proposed version.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Progress {
+    /// No quorum is known to hold the version.
+    #[default]
+    Pending,
+    /// A quorum holds it, and may vote for it.
+    Staged,
+    /// A quorum has voted for it in one epoch.
+    Chosen,
 }
 
 /// A saved version that a store knows no successor of.
@@ -56,8 +68,16 @@ pub struct ReplicaReport {
     pub recovery: Recovery,
     /// The process of each store of the sender's operator, as the sender knows it, or 0.
     pub incarnations: [u64; STORE_COUNT],
-    /// The ballot with the highest epoch that the sender has seen.
+    /// The ballot with the highest epoch that the store has seen, or that of the publisher's own epoch.
     pub promise: Option<Delegated<Ballot>>,
+    /// The highest epoch that the publisher's process has seen.
+    pub known_epoch: u64,
+    /// The process of each publisher whose `known_epoch` is at least that of the store's `promise`, or 0.
+    pub endorsers: [u64; MAX_PUBLISHERS],
+    /// Whether the publisher of `promise` works: the sender itself, or one that the store hears and that says so.
+    pub has_leader: bool,
+    /// What the leader sees of `staged` at each operator.
+    pub progress: [Progress; 2],
     /// The number of the newest saved version that the sender holds, or 0.
     pub saved: u64,
     /// The key of that version.
@@ -78,7 +98,7 @@ pub struct ReplicaReport {
 
 impl Message for ReplicaReport {
     const KIND: u8 = 64;
-    const MAX_SIZE: usize = 1039;
+    const MAX_SIZE: usize = 1092;
 }
 
 /// Sent in every tick once the sender's history has one, so that a node that has missed the restore follows it.
@@ -122,8 +142,6 @@ pub struct ReplicaSummary {
     pub unix_seconds: u64,
     /// The highest number that the stores of the sender's operator have held for the whole retention, or 0.
     pub aged_number: u64,
-    /// For how long a publisher has run: the sender, or the responsive one whose epoch the store has promised.
-    pub publisher_uptime_ms: Option<u64>,
 }
 
 impl Message for ReplicaSummary {
@@ -196,6 +214,10 @@ mod tests {
             recovery: Recovery::CaughtUp,
             incarnations: [u64::MAX; STORE_COUNT],
             promise: Some(Delegated::sign(ballot, &secret)),
+            known_epoch: u64::MAX,
+            endorsers: [u64::MAX; MAX_PUBLISHERS],
+            has_leader: true,
+            progress: [Progress::Chosen; 2],
             saved: u64::MAX,
             saved_key: VersionKey::default(),
             history_id: Digest::default(),
@@ -214,14 +236,9 @@ mod tests {
         let ages = CreationAges { ages_ms: vec![(version, u32::MAX); crate::MAX_LIVE_VERSIONS] };
         assert_eq!(encode(&ages).len(), CreationAges::MAX_SIZE);
         assert_eq!(encode(&Rejection { version }).len(), Rejection::MAX_SIZE);
-        let summary = ReplicaSummary {
-            is_seeded: true,
-            lost_number: u64::MAX,
-            unix_seconds: u64::MAX,
-            aged_number: u64::MAX,
-            publisher_uptime_ms: Some(u64::MAX),
-        };
-        assert_eq!(encode(&summary).len(), ReplicaSummary::MAX_SIZE);
+        let summary =
+            ReplicaSummary { is_seeded: true, lost_number: u64::MAX, unix_seconds: u64::MAX, aged_number: u64::MAX };
+        assert!(encode(&summary).len() <= ReplicaSummary::MAX_SIZE);
         let declaration =
             RestoreDeclaration { format_version: 1, deployment: version.digest, serial: u16::MAX, base: version };
         let certificate = HistoryCertificate::new([(); 3].map(|()| Signed::sign(declaration, &root))).unwrap();

@@ -10,6 +10,7 @@ use super::builder::VersionBuilder;
 use super::filter_files::encode_staged_delta;
 use super::{Outcome, Publication, PublicationId, PublishError, Publisher, Request, RequestMode};
 use crate::replica::agreement::View;
+use crate::replica::epoch::get_publisher_index;
 use crate::replica::files::{FileKind, check_field};
 use crate::replica::pipeline::{Staging, StagingError};
 
@@ -29,11 +30,15 @@ pub(super) struct ActivePublication {
 }
 
 impl Publisher {
-    pub(super) fn start_next_publication(&mut self, now: Now, epoch: u64) {
-        // A later publisher has written the saved version, and epochs never fall along a history.
-        if self.replica.get_saved_manifest().is_some_and(|saved| saved.epoch > epoch) {
+    /// Without `leader_epoch`, only a dry run starts.
+    pub(super) fn start_next_publication(&mut self, now: Now, leader_epoch: Option<u64>) {
+        let saved_epoch = self.replica.get_saved_manifest().map(|saved| saved.epoch);
+        let is_dry_run_next = self.queue.front().is_some_and(|(_, request)| request.mode != RequestMode::Write);
+        // Epochs never fall along a history, and a later publisher may have written the saved version.
+        if !is_dry_run_next && (leader_epoch.is_none() || leader_epoch < saved_epoch) {
             return;
         }
+        let epoch = leader_epoch.max(saved_epoch).unwrap_or(0);
         let (generation, saved) = (self.replica.trust().generation(), self.replica.get_saved_number());
         let (age, has_room) = (self.pacer.get_age(saved, now.time), self.pacer.allows_successor(saved, now.time));
         let has_passed = |interval_ms: u32| has_room && age >= Duration::from_millis(interval_ms.into());
@@ -41,9 +46,12 @@ impl Publisher {
             .is_some_and(|entry| *entry.certified.manifest.delegation() != self.secret.delegation);
         let scope = self.replica.scope();
         let is_base = saved > 0 && scope.is_earlier_number(saved);
-        let is_unvouched =
-            has_old_signer || is_base || saved > 0 && self.replica.peers().lacks_vouching_quorum(saved, now);
-        let is_dry_run_next = self.queue.front().is_some_and(|(_, request)| request.mode != RequestMode::Write);
+        // A successor shows at once that it can write.
+        let is_takeover = saved_epoch.is_some_and(|saved| get_publisher_index(saved) != get_publisher_index(epoch));
+        let is_unvouched = has_old_signer
+            || is_base
+            || is_takeover
+            || saved > 0 && self.replica.peers().lacks_vouching_quorum(saved, now);
         let is_renewal =
             has_room && !is_dry_run_next && self.renewal_timer.poll_renewal(is_unvouched.then_some(saved), now.time);
         // A renewal restarts the least interval between versions, so a publication that it left waiting could starve.

@@ -1,87 +1,226 @@
-//! A publisher's data directory, which only caches what the stores hold, so that a failed write stops no version.
+//! A publisher's data directory, which only caches what the stores hold, so that no failed or stalled write stops a version.
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::io;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::collections::BTreeSet;
+use std::io::{self, ErrorKind};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
-use blindlist_runtime::{Disk, lock};
+use blindlist_runtime::{Disk, Executor, Time, lock};
 
-/// Keeps in memory each file that `disk` fails to save, until it is removed or a later attempt succeeds.
-pub(super) struct CacheDisk {
+/// Versions wait this long for a busy disk, and then continue from memory until it is idle.
+const MAX_WRITE_DELAY: Duration = Duration::from_secs(10);
+/// A disk that finishes no operation in this time has stalled.
+const STALL_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// A save or, without contents, a removal that has not reached the disk.
+struct Change {
+    name: String,
+    contents: Option<Vec<u8>>,
+    has_failed: AtomicBool,
+}
+
+#[derive(Default)]
+struct Backlog {
+    /// The last change of each file, oldest first.
+    changes: Vec<Arc<Change>>,
+    /// The files after those changes, once the directory has been listed.
+    names: Option<BTreeSet<String>>,
+}
+
+/// The disk operations of one kind.
+#[derive(Default)]
+struct OperationCounts {
+    started: AtomicU64,
+    finished: AtomicU64,
+}
+
+struct Cache {
     disk: Arc<dyn Disk>,
-    unsaved_files: Mutex<BTreeMap<String, Vec<u8>>>,
+    backlog: Mutex<Backlog>,
+    /// Held while changes are written.
+    write_lock: Mutex<()>,
+    reads: OperationCounts,
+    writes: OperationCounts,
     error_count: AtomicU64,
+    is_overdue: AtomicBool,
+}
+
+/// Saves and removes files in the background, and keeps each in memory until `disk` has it.
+pub(super) struct CacheDisk {
+    cache: Arc<Cache>,
+    executor: Arc<dyn Executor>,
+}
+
+impl OperationCounts {
+    /// Returns the number of finished operations while one is unfinished.
+    fn get_position(&self) -> Option<u64> {
+        Some(self.finished.load(Ordering::Acquire)).filter(|&count| count < self.started.load(Ordering::Acquire))
+    }
+}
+
+impl Cache {
+    fn run_read<T>(&self, read: impl FnOnce(&dyn Disk) -> T) -> T {
+        self.reads.started.fetch_add(1, Ordering::Release);
+        let result = read(&*self.disk);
+        self.reads.finished.fetch_add(1, Ordering::Release);
+        result
+    }
+
+    /// Returns whether `change` has reached the disk. A failed save stays in the backlog.
+    fn write_change(&self, change: &Arc<Change>) -> bool {
+        let result = match &change.contents {
+            Some(contents) => self.disk.save_file(&change.name, &[contents]),
+            None => self.disk.remove_file(&change.name),
+        };
+        let error = result.err().filter(|error| change.contents.is_some() || error.kind() != ErrorKind::NotFound);
+        if let Some(error) = error.as_ref().filter(|_| !change.has_failed.swap(true, Ordering::Relaxed)) {
+            self.error_count.fetch_add(1, Ordering::Relaxed);
+            tracing::warn!("the file {} cannot be changed; continuing from memory: {error}", change.name);
+        }
+        if error.is_none() || change.contents.is_none() {
+            lock(&self.backlog).changes.retain(|other| !Arc::ptr_eq(other, change));
+        }
+        error.is_none()
+    }
+
+    fn find_change(&self, has_failed: bool) -> Option<Arc<Change>> {
+        let backlog = lock(&self.backlog);
+        backlog.changes.iter().find(|change| change.has_failed.load(Ordering::Relaxed) == has_failed).cloned()
+    }
+
+    /// Writes the oldest new change, if there is one. After a successful save it repeats the failed ones, in order.
+    fn write_next_change(&self) -> Option<()> {
+        let _guard = lock(&self.write_lock);
+        let change = self.find_change(false)?;
+        if self.write_change(&change) && change.contents.is_some() {
+            while self.find_change(true).is_some_and(|change| self.write_change(&change)) {}
+        }
+        Some(())
+    }
 }
 
 impl CacheDisk {
-    pub fn new(disk: Arc<dyn Disk>) -> Self {
-        Self { disk, unsaved_files: Mutex::default(), error_count: AtomicU64::new(0) }
+    /// `executor` runs the writes to `disk`.
+    pub fn new(disk: Arc<dyn Disk>, executor: Arc<dyn Executor>) -> Self {
+        let (backlog, write_lock, reads, writes, error_count, is_overdue) = Default::default();
+        Self { cache: Arc::new(Cache { disk, backlog, write_lock, reads, writes, error_count, is_overdue }), executor }
     }
 
     pub fn get_error_count(&self) -> u64 {
-        self.error_count.load(Ordering::Relaxed)
+        self.cache.error_count.load(Ordering::Relaxed)
     }
 
-    /// Saves the files in memory, oldest version first, until one fails. A gap would make later versions unreadable.
-    fn save_unsaved_files(&self) {
-        let mut files = lock(&self.unsaved_files);
-        while let Some(file) = files.first_entry()
-            && self.disk.save_file(file.key(), &[file.get()]).is_ok()
-        {
-            file.remove();
+    /// Returns whether writes are unfinished, and still worth waiting for.
+    pub fn is_flushing(&self) -> bool {
+        self.cache.writes.get_position().is_some() && !self.cache.is_overdue.load(Ordering::Relaxed)
+    }
+
+    fn push_change(&self, name: &str, contents: Option<Vec<u8>>) -> io::Result<()> {
+        let mut backlog = lock(&self.cache.backlog);
+        if let Some(names) = &mut backlog.names {
+            _ = if contents.is_some() { names.insert(name.to_owned()) } else { names.remove(name) };
         }
+        backlog.changes.retain(|change| change.name != name);
+        backlog.changes.push(Arc::new(Change { name: name.to_owned(), contents, has_failed: false.into() }));
+        drop(backlog);
+        let cache = Arc::clone(&self.cache);
+        cache.writes.started.fetch_add(1, Ordering::Release);
+        self.executor.submit_job(Box::new(move || {
+            cache.write_next_change();
+            cache.writes.finished.fetch_add(1, Ordering::Release);
+        }));
+        Ok(())
+    }
+
+    /// Returns the disk after the earlier changes have reached it. Only the loading of the directory needs that.
+    fn flush_changes(&self) -> &dyn Disk {
+        while self.cache.write_next_change().is_some() {}
+        lock(&self.cache.backlog).names = None;
+        &*self.cache.disk
     }
 }
 
 impl Disk for CacheDisk {
     fn save_file(&self, name: &str, parts: &[&[u8]]) -> io::Result<()> {
-        lock(&self.unsaved_files).remove(name);
-        if let Err(error) = self.disk.save_file(name, parts) {
-            self.error_count.fetch_add(1, Ordering::Relaxed);
-            tracing::warn!("the file {name} cannot be saved and stays in memory: {error}");
-            lock(&self.unsaved_files).insert(name.to_owned(), parts.concat());
-        } else {
-            self.save_unsaved_files();
-        }
-        Ok(())
-    }
-
-    fn list_files(&self) -> io::Result<Vec<String>> {
-        let mut names = BTreeSet::from_iter(self.disk.list_files()?);
-        names.extend(lock(&self.unsaved_files).keys().cloned());
-        Ok(names.into_iter().collect())
-    }
-
-    fn read_file(&self, name: &str) -> io::Result<Vec<u8>> {
-        let unsaved = lock(&self.unsaved_files).get(name).cloned();
-        unsaved.map_or_else(|| self.disk.read_file(name), Ok)
+        self.push_change(name, Some(parts.concat()))
     }
 
     fn remove_file(&self, name: &str) -> io::Result<()> {
-        let was_unsaved = lock(&self.unsaved_files).remove(name).is_some();
-        self.disk.remove_file(name).or_else(|error| if was_unsaved { Ok(()) } else { Err(error) })
+        self.push_change(name, None)
+    }
+
+    /// A stalled write may hold the directory's lock in the kernel, so the names are cached.
+    fn list_files(&self) -> io::Result<Vec<String>> {
+        let backlog = lock(&self.cache.backlog);
+        if let Some(names) = &backlog.names {
+            return Ok(names.iter().cloned().collect());
+        }
+        let changes = backlog.changes.clone();
+        drop(backlog);
+        let mut names = BTreeSet::from_iter(self.cache.run_read(|disk| disk.list_files())?);
+        for Change { name, contents, .. } in changes.iter().map(Arc::as_ref) {
+            _ = if contents.is_some() { names.insert(name.clone()) } else { names.remove(name) };
+        }
+        Ok(lock(&self.cache.backlog).names.insert(names).iter().cloned().collect())
+    }
+
+    fn read_file(&self, name: &str) -> io::Result<Vec<u8>> {
+        let change = lock(&self.cache.backlog).changes.iter().find(|change| change.name == name).cloned();
+        match change {
+            Some(change) => change.contents.clone().ok_or(ErrorKind::NotFound.into()),
+            None => self.cache.run_read(|disk| disk.read_file(name)),
+        }
     }
 
     fn write_file(&self, name: &str, parts: &[&[u8]]) -> io::Result<()> {
-        self.disk.write_file(name, parts)
+        self.flush_changes().write_file(name, parts)
     }
 
     fn sync_file(&self, name: &str) -> io::Result<()> {
-        self.disk.sync_file(name)
+        self.flush_changes().sync_file(name)
     }
 
     fn rename_file(&self, from: &str, to: &str) -> io::Result<()> {
-        self.disk.rename_file(from, to)
+        self.flush_changes().rename_file(from, to)
     }
 
     /// The files that are only in memory have copies in the stores, and are dropped.
     fn move_files(&self, names: &[String], subdirectory: &str) -> io::Result<()> {
-        let is_on_disk = |name: &&String| lock(&self.unsaved_files).remove(*name).is_none();
-        self.disk.move_files(&Vec::from_iter(names.iter().filter(is_on_disk).cloned()), subdirectory)
+        let disk = self.flush_changes();
+        let dropped: Vec<_> =
+            lock(&self.cache.backlog).changes.extract_if(.., |change| names.contains(&change.name)).collect();
+        let is_on_disk = |name: &&String| dropped.iter().all(|change| change.name != **name);
+        disk.move_files(&Vec::from_iter(names.iter().filter(is_on_disk).cloned()), subdirectory)
     }
 
     fn sync_directory(&self) -> io::Result<()> {
-        self.disk.sync_directory()
+        self.flush_changes().sync_directory()
+    }
+}
+
+/// Measures for how long the operations of a [`CacheDisk`] have made no progress.
+#[derive(Default)]
+pub(super) struct StallDetector {
+    /// For reads and for writes, the number of finished ones, and since when the next has been awaited.
+    positions: [Option<(u64, Time)>; 2],
+    /// Since when writes have been unfinished.
+    busy_time: Option<Time>,
+    /// Whether a read has stalled. It blocks the table's jobs, so the publisher cannot work.
+    pub is_read_stalled: bool,
+    pub is_stalled: bool,
+}
+
+impl StallDetector {
+    pub fn follow_disk(&mut self, CacheDisk { cache, .. }: &CacheDisk, now: Time) {
+        let positions = [cache.reads.get_position(), cache.writes.get_position()];
+        let [is_read_stalled, is_write_stalled] = std::array::from_fn(|index| {
+            let last = &mut self.positions[index];
+            last.take_if(|(position, _)| Some(*position) != positions[index]);
+            positions[index].is_some_and(|position| now - last.get_or_insert((position, now)).1 >= STALL_TIMEOUT)
+        });
+        (self.is_read_stalled, self.is_stalled) = (is_read_stalled, is_read_stalled || is_write_stalled);
+        self.busy_time = positions[1].map(|_| self.busy_time.unwrap_or(now));
+        cache.is_overdue.store(self.busy_time.is_some_and(|time| now - time >= MAX_WRITE_DELAY), Ordering::Relaxed);
     }
 }

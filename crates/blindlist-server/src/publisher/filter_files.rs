@@ -41,7 +41,7 @@ pub(super) struct FilterFiles {
     activity: PipelineState,
     /// The write of the staged version's delta, and the time until which its proposal waits for it.
     staged_write: Option<(Task<io::Result<()>>, Time)>,
-    /// Runs the writes, instead of the executor of the data directory.
+    /// Runs the writes, instead of the executor of the table's jobs.
     pub executor: Option<Arc<dyn Executor>>,
     write_start_time: Time,
     stall_time: Time,
@@ -80,10 +80,16 @@ impl FilterFiles {
                 let (secret, max_unix_seconds) = (secret.clone(), clocks.max().unwrap_or(0));
                 let (scope, saved) =
                     (replica.scope().clone(), replica.history().get_id(number).map(ShortVersionId::from));
+                let is_first = self.written_version == 0;
                 let write_files = move || {
                     let mut writer = lock(&writer);
                     (writer.secret, writer.max_unix_seconds) = (secret, max_unix_seconds);
-                    let unknown_version = writer.read_version()?.filter(|&version| {
+                    let directory_version = writer.read_version()?;
+                    // Another publisher shares the directory. Only a process's first write is also a repair.
+                    if !is_first && directory_version == saved {
+                        return Ok(None);
+                    }
+                    let unknown_version = directory_version.filter(|&version| {
                         version.number >= number && Some(version) != saved && !scope.is_earlier_number(version.number)
                     });
                     if unknown_version.is_some() {
@@ -134,8 +140,11 @@ impl FilterFiles {
 
     /// Returns the number of the directory's version, if the history lacks that.
     pub fn find_lost_number(&self, replica: &Replica) -> Option<u64> {
+        // A standby that shares the directory may save the leader's proposal first.
+        let staged = replica.get_staged_id().map(ShortVersionId::from);
         let is_lost = |version: &ShortVersionId| {
-            version.number > replica.get_saved_number() || replica.history().excludes_key(version.number, version.key)
+            version.number > replica.get_saved_number() && Some(*version) != staged
+                || replica.history().excludes_key(version.number, version.key)
         };
         self.unknown_version.filter(is_lost).map(|version| version.number)
     }

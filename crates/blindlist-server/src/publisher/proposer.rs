@@ -1,23 +1,12 @@
 //! A publisher's part in the agreement: it chooses an epoch, fences the lower ones and signs proposals.
 
-use blindlist_protocol::messages::replication::{Ballot, Recovery, ReplicaReport};
-use blindlist_protocol::{Delegated, Digest, NodeSecret, STORE_QUORUM, VersionId, is_successor_number};
+use blindlist_protocol::messages::replication::{Ballot, Progress, Recovery, ReplicaReport};
+use blindlist_protocol::{Delegated, Digest, NodeSecret, Operator, VersionId, is_successor_number};
 use blindlist_runtime::{Now, Random};
 
 use crate::replica::agreement::{Proposal, State, StoredVersions, View};
-use crate::replica::epoch::{draw_epoch, get_counter, get_publisher_index};
+use crate::replica::epoch::{draw_epoch, get_counter};
 use crate::replica::peers::is_within_delegation;
-
-/// What a higher epoch means for this process.
-pub(super) enum EpochChange {
-    None,
-    /// The process has chosen a new epoch, and must fence the stores before it proposes.
-    Renewed,
-    /// The publisher with this index has started since.
-    Fenced(u32),
-    /// No higher epoch is available to a key whose delegation does not end after this Unix time.
-    Exhausted(u64),
-}
 
 pub(super) struct Proposer {
     secret: NodeSecret,
@@ -27,14 +16,30 @@ pub(super) struct Proposer {
     fence: Option<Delegated<Ballot>>,
     proposal: Option<Delegated<Ballot>>,
     pub is_leader: bool,
-    /// The epoch of a publisher that started earlier but drew it at the same time. It does not fence this process.
-    pub earlier_epoch: u64,
+    /// The highest epoch that this process has seen. It never falls within a history.
+    pub known_epoch: u64,
+    /// Whether `known_epoch` includes the epoch of every leader from before this process started.
+    is_synchronized: bool,
+    /// Whether this process or, as far as the stores tell, another publisher has an epoch and reaches both operators.
+    pub has_leader: bool,
+    progress: [Progress; 2],
 }
 
 impl Proposer {
     pub fn new(secret: NodeSecret, history_id: Digest, saved: u64, staged: Option<Proposal>) -> Self {
         let state = State { saved, staged, ..State::default() };
-        Self { secret, history_id, state, fence: None, proposal: None, is_leader: false, earlier_epoch: 0 }
+        Self {
+            secret,
+            history_id,
+            state,
+            fence: None,
+            proposal: None,
+            is_leader: false,
+            known_epoch: 0,
+            is_synchronized: false,
+            has_leader: false,
+            progress: Default::default(),
+        }
     }
 
     /// Adopts `secret`, and signs the current ballots with it. The epoch continues.
@@ -55,7 +60,14 @@ impl Proposer {
 
     pub fn create_report(&self) -> ReplicaReport {
         ReplicaReport {
-            recovery: if self.is_leader { Recovery::CaughtUp } else { Recovery::Incomplete },
+            recovery: match (self.is_leader, self.is_synchronized) {
+                (true, _) => Recovery::CaughtUp,
+                (false, true) => Recovery::Unconfirmed,
+                (false, false) => Recovery::Incomplete,
+            },
+            known_epoch: self.known_epoch,
+            has_leader: self.has_leader && self.fence.is_some(),
+            progress: self.progress,
             promise: self.fence.clone(),
             saved: self.state.saved,
             staged: self.proposal.clone(),
@@ -63,57 +75,53 @@ impl Proposer {
         }
     }
 
-    /// Chooses an epoch once a quorum of each operator has answered, and reacts to higher ones afterwards.
+    /// Records the epochs in `view`, and returns whether one of them is higher than this process's own.
     ///
     /// `expired_epoch` is the highest epoch of an expired key. It shows no running publisher, but stores may have promised it.
-    /// `saved_epoch` is that of the saved version, which no store has promised after a restore.
-    pub fn update_epoch(
-        &mut self,
-        view: &View,
-        expired_epoch: u64,
-        saved_epoch: u64,
-        now: Now,
-        random: &mut dyn Random,
-    ) -> EpochChange {
+    /// A leader that `is_blocked` lets the standbys take over.
+    pub fn follow_epochs(&mut self, view: &View, expired_epoch: u64, is_blocked: bool) -> bool {
         let promises = view.stores.iter().flatten().flatten().map(|report| report.state.promise);
-        let promised = promises.fold(expired_epoch, u64::max);
-        let highest = if self.is_leader { promised } else { promised.max(saved_epoch) };
-        let own_index = self.secret.get_node().index;
-        let has_answers = view.stores.iter().all(|stores| stores.iter().flatten().count() >= STORE_QUORUM);
-        match self.get_epoch() {
-            None if !has_answers => return EpochChange::None,
-            Some(epoch) if highest <= epoch => return EpochChange::None,
-            Some(_)
-                if highest == promised
-                    && highest > expired_epoch
-                    && highest != self.earlier_epoch
-                    && get_publisher_index(highest) != own_index =>
-            {
-                return EpochChange::Fenced(get_publisher_index(highest));
-            }
-            // A higher epoch with this index is from an earlier process at this address.
-            _ => {}
-        }
-        let epoch = draw_epoch(highest, own_index, now.unix_seconds, random);
-        let Some(fence) = epoch.map(|epoch| self.sign_ballot(epoch, None)).filter(is_within_delegation) else {
-            return EpochChange::Exhausted(get_counter(highest).max(now.unix_seconds));
-        };
-        self.state.promise = fence.get_unverified().epoch;
-        (self.fence, self.proposal, self.is_leader) = (Some(fence), None, false);
-        EpochChange::Renewed
+        self.known_epoch = promises.fold(self.known_epoch.max(expired_epoch), u64::max);
+        self.is_synchronized |= view.has_voter_quorums();
+        self.has_leader = view.has_both_quorums(|_| true)
+            && if self.fence.is_some() { !is_blocked } else { !view.lacks_leader(self.known_epoch) };
+        self.get_epoch().is_some_and(|epoch| epoch < self.known_epoch)
+    }
+
+    /// Gives up the epoch, and makes the process a standby.
+    pub fn resign_epoch(&mut self) {
+        (self.fence, self.proposal, self.is_leader, self.state.promise) = (None, None, false, 0);
+    }
+
+    /// Signs an epoch above the known ones and `saved_epoch`, which no store has promised after a restore.
+    ///
+    /// The error is the Unix time after which the key's delegation would have to end.
+    pub fn start_epoch(&mut self, saved_epoch: u64, now: Now, random: &mut dyn Random) -> Result<(), u64> {
+        let highest = self.known_epoch.max(saved_epoch);
+        let epoch = draw_epoch(highest, self.secret.get_node().index, now.unix_seconds, random);
+        let fence = epoch.map(|epoch| self.sign_ballot(epoch, None)).filter(is_within_delegation);
+        let fence = fence.ok_or(get_counter(highest).max(now.unix_seconds))?;
+        self.known_epoch = fence.get_unverified().epoch;
+        (self.state.promise, self.fence, self.has_leader) = (self.known_epoch, Some(fence), true);
+        Ok(())
     }
 
     /// Follows the stores, proposes again what they may have chosen, and returns the version to stage.
     pub fn advance_agreement(&mut self, view: &View, stored: StoredVersions) -> Option<VersionId> {
+        // A dry run discards what a standby has staged, and the stores may have dropped it too.
+        self.state.staged.take_if(|held| !self.is_leader && Some(held.version) != stored.staged);
         self.state = State { promise: self.state.promise, ..self.state.follow_view(view, stored) };
         if !self.is_leader && self.fence.is_some() && view.allows_proposals(&self.state) {
-            tracing::info!(epoch = self.state.promise, version = self.state.saved, "fenced both operators");
+            tracing::info!(epoch = self.state.promise, version = self.state.saved, "leading");
             self.is_leader = true;
         }
         match self.state.staged {
             None => self.proposal = None,
             Some(held) if self.is_leader && held.epoch < self.state.promise => self.propose_version(held.version),
             Some(_) => {}
+        }
+        if let Some(Proposal { version, .. }) = self.state.staged {
+            self.progress = Operator::BOTH.map(|operator| view.get_progress(operator, version));
         }
         self.state.select_proposal(view).map(|proposal| proposal.version)
     }
@@ -127,7 +135,8 @@ impl Proposer {
 
     fn propose_version(&mut self, version: VersionId) {
         self.state.staged = Some(Proposal { epoch: self.state.promise, version });
-        self.proposal = Some(self.sign_ballot(self.state.promise, Some(version)));
+        (self.proposal, self.progress) =
+            (Some(self.sign_ballot(self.state.promise, Some(version))), Default::default());
     }
 
     fn sign_ballot(&self, epoch: u64, version: Option<VersionId>) -> Delegated<Ballot> {

@@ -11,7 +11,7 @@ const MAX_QUERY_COUNT: usize = 256;
 pub type Query = Box<dyn FnOnce(&Table, Option<&Applied>, &Metadata) + Send>;
 
 impl Publisher {
-    /// Runs `query` in a job once the publisher leads. It is dropped if too many are waiting or the publisher exits.
+    /// Runs `query` in a job once the publisher leads or follows a leader. It is dropped if too many are waiting or the publisher exits.
     pub fn submit_query(&mut self, query: Query) {
         if self.queries.len() < MAX_QUERY_COUNT && self.exit_reason.is_none() {
             self.queries.push(query);

@@ -4,13 +4,16 @@
 //! proposers. A store signs a receipt only for a version that both instances have chosen, so one correct operator
 //! suffices for agreement. Every node sends its whole [`State`] in every tick; there are no other messages.
 //!
-//! 1. A starting publisher hears two stores of each operator and signs a higher epoch. It leads once a quorum of each
-//!    operator has promised that epoch and it holds everything that they hold. It first proposes again what is staged.
+//! 1. A publisher that finds no leader signs a higher epoch. It leads once a quorum of each operator has promised that
+//!    epoch, it is [elected](election), and it holds everything that they hold. It first proposes again what is staged.
 //! 2. A store stages the proposal with the highest epoch that any peer shows it. It votes if its recovery allows it, it
 //!    has promised no higher epoch, and two voters of the other operator have staged the version. Ballots are signed,
 //!    so stores pass them on and finish a version without the publisher.
 //! 3. A store signs a receipt when, for each operator, it sees a quorum of votes in one epoch or a receipt.
 //! 4. Any node that sees a quorum of receipts from each operator forms the certificate.
+//!
+//! In steps 2 and 3 the leader's word replaces the other operator's reports, so the operators need no link to each other.
+//! Agreement never rests on the other operator, which may lie.
 //!
 //! All of this happens within one [history](blindlist_protocol::HistoryScope). A node that enters a later one starts
 //! with an empty state, and the reports and ballots of other histories are in no view.
@@ -18,13 +21,14 @@
 //! A quorum is two stores of one operator that name each other's present process, so a report from before a disk loss
 //! counts for nothing. In step 1 both must be allowed to vote.
 
+mod election;
 #[cfg(test)]
 mod model;
 mod recovery;
 mod vouching;
 
-use blindlist_protocol::messages::replication::Recovery;
-use blindlist_protocol::{Operator, STORE_COUNT, STORE_QUORUM, VersionId, is_successor_number};
+use blindlist_protocol::messages::replication::{Progress, Recovery};
+use blindlist_protocol::{MAX_PUBLISHERS, Operator, STORE_COUNT, STORE_QUORUM, VersionId, is_successor_number};
 
 pub(crate) use self::vouching::VouchingRule;
 
@@ -67,6 +71,12 @@ pub(crate) struct Report {
     pub recovery: Recovery,
     /// The process of each store of the sender's operator, as the sender knows it.
     pub incarnations: [u64; STORE_COUNT],
+    /// The process of each publisher that endorses a store's promise, or 0.
+    pub endorsers: [u64; MAX_PUBLISHERS],
+    /// The highest epoch that a publisher's process knows.
+    pub known_epoch: u64,
+    /// Whether a store hears the publisher of its promise, and that one works.
+    pub has_leader: bool,
 }
 
 /// The latest report of each node. Every one of them was sent after the receiving process started.
@@ -75,8 +85,10 @@ pub(crate) struct View {
     /// Indexed by operator and store index. A store's view includes its own report.
     pub stores: [[Option<Report>; STORE_COUNT]; 2],
     pub publishers: Vec<Report>,
-    /// Whether the deployment has no standby publisher.
-    pub has_single_publisher: bool,
+    /// The publishers of the deployment, whether they run or not.
+    pub publisher_count: usize,
+    /// What the leaders report of the operator to which the receiving store does not belong.
+    pub relayed: Vec<(Operator, VersionId, Progress)>,
 }
 
 impl State {
@@ -157,11 +169,20 @@ impl View {
         operator: Operator,
         condition: impl Fn(&Report) -> bool,
     ) -> Option<[usize; STORE_QUORUM]> {
-        let get_member =
-            |index: usize| self.stores[operator.index()][index].as_ref().filter(|report| condition(report));
+        self.find_joint_quorum(operator, |members| members.into_iter().all(&condition))
+    }
+
+    /// Like [`find_quorum`](Self::find_quorum), for a `condition` on both reports.
+    fn find_joint_quorum(
+        &self,
+        operator: Operator,
+        condition: impl Fn([&Report; STORE_QUORUM]) -> bool,
+    ) -> Option<[usize; STORE_QUORUM]> {
+        let get_member = |index: usize| self.stores[operator.index()][index].as_ref();
         QUORUMS.into_iter().find(|quorum| match quorum.map(get_member) {
             [Some(first), Some(second)] => {
-                quorum.iter().all(|&index| first.incarnations[index] == second.incarnations[index])
+                condition([first, second])
+                    && quorum.iter().all(|&index| first.incarnations[index] == second.incarnations[index])
             }
             _ => false,
         })
@@ -174,21 +195,30 @@ impl View {
 
     /// Returns whether a quorum of `operator` voted for `version` in one epoch. A receipt is evidence of that too.
     fn has_chosen(&self, operator: Operator, version: VersionId) -> bool {
-        self.stores[operator.index()].iter().flatten().any(|Report { state, .. }| {
-            let has_same_vote = |other: &Report| other.state.is_vote && other.state.staged == state.staged;
-            state.receipt == Some(version)
-                || (state.staged.is_some_and(|proposal| proposal.version == version)
-                    && self.find_quorum(operator, has_same_vote).is_some())
-        })
+        self.relayed.contains(&(operator, version, Progress::Chosen))
+            || self.stores[operator.index()].iter().flatten().any(|Report { state, .. }| {
+                let has_same_vote = |other: &Report| other.state.is_vote && other.state.staged == state.staged;
+                state.receipt == Some(version)
+                    || (state.staged.is_some_and(|proposal| proposal.version == version)
+                        && self.find_quorum(operator, has_same_vote).is_some())
+            })
     }
 
-    /// Returns whether `operator` has chosen `version`, or a quorum of it holds the version and may vote for it.
-    pub fn can_choose(&self, operator: Operator, version: VersionId) -> bool {
+    /// Returns how far `operator` is from choosing `version`.
+    pub fn get_progress(&self, operator: Operator, version: VersionId) -> Progress {
         let can_vote = |Report { state, recovery, .. }: &Report| {
             state.staged.is_some_and(|proposal| proposal.version == version)
                 && (state.is_vote || *recovery == Recovery::CaughtUp)
         };
-        self.find_quorum(operator, can_vote).is_some() || self.has_chosen(operator, version)
+        if self.has_chosen(operator, version) {
+            Progress::Chosen
+        } else if self.find_quorum(operator, can_vote).is_some()
+            || self.relayed.contains(&(operator, version, Progress::Staged))
+        {
+            Progress::Staged
+        } else {
+            Progress::Pending
+        }
     }
 
     /// Returns whether the publisher with `state` may propose in the epoch `state.promise`.
@@ -196,8 +226,11 @@ impl View {
     /// Its first proposal must then be the version of `state.staged`, if there is one.
     pub fn allows_proposals(&self, state: &State) -> bool {
         // A reported vote or receipt is true of any disk. That a store has given no other is true only of a voter.
-        self.has_both_quorums(|store| {
+        let is_fenced = |store: &Report| {
             store.recovery == Recovery::CaughtUp && store.state.promise == state.promise && state.covers(&store.state)
-        })
+        };
+        let elects =
+            |members: [&Report; STORE_QUORUM]| members.into_iter().all(is_fenced) && self.has_electors(members);
+        Operator::BOTH.into_iter().all(|operator| self.find_joint_quorum(operator, elects).is_some())
     }
 }

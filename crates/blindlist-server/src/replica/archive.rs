@@ -37,7 +37,7 @@ impl HistoryWrite {
         Self { write: DurableWrite::start(jobs, now, files), sizes }
     }
 
-    /// Returns `true`, once, when all files are durable.
+    /// Returns whether all files are durable.
     pub fn poll_completion(&mut self, jobs: &mut Jobs, history: &mut History, now: Time) -> bool {
         let is_complete = self.write.poll_completion(jobs, now);
         for &(file, size) in self.sizes.iter().filter(|_| is_complete) {

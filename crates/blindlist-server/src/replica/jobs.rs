@@ -25,6 +25,8 @@ pub(crate) struct Jobs {
     finished_count: Arc<AtomicUsize>,
     /// The value of `finished_count` at the last poll.
     polled_count: usize,
+    /// Returns whether a disk that writes in the background is still doing so.
+    pub is_disk_flushing: Box<dyn Fn() -> bool + Send>,
     pub disk_error_count: u64,
     pub damaged_file_count: u64,
 }
@@ -38,6 +40,7 @@ impl Jobs {
             started_count: Cell::new(0),
             finished_count: Arc::default(),
             polled_count: 0,
+            is_disk_flushing: Box::new(|| false),
             disk_error_count: 0,
             damaged_file_count: 0,
         }
@@ -51,6 +54,7 @@ impl Jobs {
     pub fn has_uncollected_job(&mut self) -> bool {
         let finished_count = self.finished_count.load(Ordering::Relaxed);
         std::mem::replace(&mut self.polled_count, finished_count) < self.started_count.get()
+            || (self.is_disk_flushing)()
     }
 
     /// Returns whether every job has finished, also those whose tasks were dropped.
@@ -103,6 +107,7 @@ pub(crate) type Files = Vec<(String, Vec<u8>)>;
 enum Attempt {
     Running(Time, Task<Result<(), (Files, io::Error)>>),
     Waiting(Time, Files),
+    Flushing,
 }
 
 /// Saves files durably, and tries again for as long as the disk fails.
@@ -120,11 +125,11 @@ impl DurableWrite {
         Self { attempt: Attempt::Running(now, task) }
     }
 
-    /// Returns `true`, once, when all files are durable.
+    /// Returns whether all files are durable.
     pub fn poll_completion(&mut self, jobs: &mut Jobs, now: Time) -> bool {
         match &mut self.attempt {
             Attempt::Running(start_time, task) => match task.take_result() {
-                Some(Ok(())) => return true,
+                Some(Ok(())) => self.attempt = Attempt::Flushing,
                 Some(Err((files, error))) => {
                     jobs.report_disk_error(&error);
                     let delay = ((now - *start_time) * RETRY_DELAY_FACTOR).clamp(MIN_RETRY_DELAY, MAX_RETRY_DELAY);
@@ -135,8 +140,8 @@ impl DurableWrite {
             Attempt::Waiting(retry_time, files) if now >= *retry_time => {
                 *self = Self::start(jobs, now, std::mem::take(files));
             }
-            Attempt::Waiting(..) => {}
+            Attempt::Waiting(..) | Attempt::Flushing => {}
         }
-        false
+        matches!(self.attempt, Attempt::Flushing) && !(jobs.is_disk_flushing)()
     }
 }

@@ -46,8 +46,8 @@ pub(crate) struct Injector {
     damage: BTreeMap<HostId, DiskImage>,
     /// For each host that has ever lost data, the newest saved version that its disk held before.
     numbers_before_damage: BTreeMap<HostId, u64>,
-    /// The publisher host that the service manager keeps running.
-    primary_publisher: HostId,
+    /// The standby publisher that gets the next update.
+    pub takeover_host: Option<HostId>,
     /// How far all wall clocks are ahead of the simulated time.
     calendar_offset_seconds: i64,
     pub flood: Flood,
@@ -68,7 +68,7 @@ impl Injector {
             destroyed_copies: BTreeMap::new(),
             damage: BTreeMap::new(),
             numbers_before_damage: BTreeMap::new(),
-            primary_publisher: cluster.list_role(Role::Publisher)[0],
+            takeover_host: None,
             calendar_offset_seconds: 0,
             flood: Flood::default(),
         };
@@ -83,11 +83,9 @@ impl Injector {
         match &fault {
             Fault::Hosts(hosts, fault) => hosts.iter().for_each(|&host| self.start_host_fault(cluster, host, *fault)),
             Fault::AbandonedMirror => cluster.environment.filter_disk.restore_image(&self.abandoned_mirror),
-            Fault::SecondPublisher => {
-                let standby =
-                    cluster.list_role(Role::Publisher).into_iter().find(|&host| host != self.primary_publisher);
-                self.primary_publisher = standby.expect("the deployment has two publisher addresses");
-                self.restart_times.insert(self.primary_publisher, Time(0));
+            Fault::Takeover => {
+                self.takeover_host =
+                    cluster.list_role(Role::Publisher).into_iter().find(|&host| !cluster.is_serving(host));
             }
             _ => {}
         }
@@ -312,10 +310,8 @@ impl Injector {
         let is_held_down = has_fault(|fault| {
             matches!(fault, HostFault::Crash(..) | HostFault::CrashInJob(..) | HostFault::RemovedFromPool)
         });
-        let is_standby = host != self.primary_publisher
-            && cluster.get_node_id(host).is_some_and(|node| node.role == Role::Publisher);
         let now = cluster.get_time();
-        if !is_held_down && !is_standby && now >= *self.restart_times.entry(host).or_insert(now + RESTART_DELAY) {
+        if !is_held_down && now >= *self.restart_times.entry(host).or_insert(now + RESTART_DELAY) {
             self.restart_times.remove(&host);
             cluster.run_host(host);
         }

@@ -81,8 +81,8 @@ pub enum Fault {
     Flood,
     /// Each client is offered this multiple of its slots in addition.
     Overload(u32),
-    /// The standby publisher starts although the other may still run.
-    SecondPublisher,
+    /// The next update also goes to a standby publisher, which takes over although the leader may still run.
+    Takeover,
     /// The prefilter files return to those from before the last restore, until the publisher writes new ones.
     AbandonedMirror,
 }

@@ -106,7 +106,8 @@ impl Simulation {
                 self.require_promise(Promise::Durability, result)?;
             }
         }
-        let result = self.publications.exchange_updates(&mut self.cluster, &self.ledger);
+        let result =
+            self.publications.exchange_updates(&mut self.cluster, &self.ledger, &mut self.injector.takeover_host);
         self.require_promise(Promise::Durability, result)
     }
 

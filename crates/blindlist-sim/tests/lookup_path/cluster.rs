@@ -49,7 +49,7 @@ pub struct Results {
 pub fn create_spec(profile: Profile, tick_ms: u32, client_count: u32, slots_per_client: u32) -> DeploymentSpec {
     let mut spec =
         DeploymentSpec::with_load(profile, 2000, tick_ms, client_count, client_count * slots_per_client).unwrap();
-    (spec.settings.pool_workers, spec.settings.row_ranges) = (0, 1);
+    (spec.settings.pool_workers, spec.settings.row_ranges, spec.publisher_count) = (0, 1, 1);
     (spec.settings.data_shards, spec.settings.parity_shards, spec.settings.datagram_size) = (2, 2, 30_000);
     spec
 }

@@ -63,13 +63,15 @@ fn stores_that_never_hear_of_the_certificate_stop_vouching_in_time() -> TestResu
 }
 
 /// A clock that stops during suspend lets a client trust its cache after it wakes.
-pub fn wake_client_after_updates(planted_bug: Option<PlantedBug>) -> TestResult {
+/// `delay_count` delays the suspension by that many eighths of a tick.
+pub fn wake_client_after_updates(planted_bug: Option<PlantedBug>, delay_count: u32) -> TestResult {
     let mut simulation = start_with_updates(4, Parameters { planted_bug, ..Parameters::default() })?;
     let client = simulation.cluster().list_clients()[0];
     // Each caller has its own cache.
     for _ in 0..4 {
         simulation.check_url(client, URL)?;
     }
+    simulation.run_for(simulation.cluster().link_profile().request_interval() * delay_count / 8)?;
     simulation.run_with_fault(Fault::Hosts(vec![client], HostFault::Suspend), 2 * BEYOND_FRESHNESS)?;
     simulation.start_fault(Fault::Hosts(vec![client], HostFault::Isolate));
     let expected = CheckResult::Refused {
@@ -84,7 +86,7 @@ pub fn wake_client_after_updates(planted_bug: Option<PlantedBug>) -> TestResult 
 
 #[test]
 fn client_that_wakes_from_suspend_trusts_nothing_expired() -> TestResult {
-    wake_client_after_updates(None)
+    [0, 4].into_iter().try_for_each(|delay_count| wake_client_after_updates(None, delay_count))
 }
 
 #[test]

@@ -166,7 +166,10 @@ fn revoked_node_loses_its_existing_links_and_returns_with_a_new_key() -> TestRes
 
 #[test]
 fn versions_of_a_revoked_publisher_key_expire_and_stay_in_the_history() -> TestResult {
-    let mut simulation = start_with_updates(5, Parameters::default())?;
+    // A standby would issue a successor.
+    let mut parameters = Parameters::default();
+    parameters.spec.publisher_count = 1;
+    let mut simulation = start_with_updates(5, parameters)?;
     simulation.publish_update()?;
     let stolen = simulation.deployment().secrets[&PUBLISHER].clone();
     revoke_key(&mut simulation, &stolen);

@@ -44,5 +44,11 @@ fn repeated_seed_violates_privacy() {
 
 #[test]
 fn clock_that_stops_in_suspend_violates_freshness() {
-    expect_violation(wake_client_after_updates(Some(PlantedBug::ClockStopsInSuspend)), Promise::Freshness, "successor");
+    // A suspension between the requests to the two members shows in the traffic first. At most one falls there.
+    let results =
+        [0, 4].map(|delay_count| wake_client_after_updates(Some(PlantedBug::ClockStopsInSuspend), delay_count));
+    let result = results
+        .into_iter()
+        .find(|result| !result.as_ref().is_err_and(|violation| violation.promise == Promise::ConstantTraffic));
+    expect_violation(result.unwrap(), Promise::Freshness, "successor");
 }

@@ -61,11 +61,11 @@ fn two_publishers_that_each_reach_one_operator_save_one_version_per_number() -> 
         simulation.start_fault(Fault::Partition(vec![publishers[0]], stores[1].clone()));
         // The old publisher keeps sending to A, but cannot hear that it is fenced.
         simulation.start_fault(Fault::OneWayPartition(stores[0].clone(), vec![publishers[0]]));
-        simulation.start_fault(Fault::SecondPublisher);
+        simulation.start_fault(Fault::Takeover);
         simulation.run_for(SECOND + delay_step * SECOND / 2)?;
         simulation.run_with_fault(Fault::Partition(vec![publishers[1]], stores[0].clone()), 6 * SECOND)?;
         simulation.finish()?;
-        assert!(simulation.cluster().get_exit_reason(publishers[0]).is_some_and(|reason| reason.contains("epoch")));
+        assert_eq!(publishers.iter().filter(|&&host| simulation.cluster().is_serving(host)).count(), 1);
     }
     Ok(())
 }
@@ -150,22 +150,21 @@ fn receipt_from_before_a_wipe_completes_no_certificate() -> TestResult {
 
 /// With one store dead, a second one that restarts has only one peer of its own operator.
 #[test]
-fn one_dead_store_and_one_restart_stop_lookups_only_with_a_standby_publisher() -> TestResult {
-    for publisher_count in [1, 2] {
+fn one_dead_store_and_one_restart_stop_no_lookup_and_no_version() -> TestResult {
+    for publisher_count in 1..=3 {
         let mut parameters = Parameters::default();
         parameters.spec.publisher_count = publisher_count;
         let mut simulation = start_with_updates(7, parameters)?;
-        simulation.allow_refusals(publisher_count > 1);
+        simulation.allow_refusals(false);
         let stores = simulation.cluster().list_nodes(Operator::A, Role::Store);
         simulation.start_fault(crash_hosts(&stores[..1], DiskFault::Current));
         for disk in [DiskFault::Current, DiskFault::Old, DiskFault::Empty] {
             simulation.run_with_fault(crash_hosts(&stores[1..2], disk), SECOND)?;
             let version = simulation.get_saved_version();
             simulation.run_for(BEYOND_FRESHNESS)?;
-            // A leader with a standby may have been fenced, so its answer does not let the store vote.
-            assert_eq!(simulation.get_saved_version() > version, publisher_count == 1, "{disk:?}");
+            assert!(simulation.get_saved_version() > version, "{disk:?}");
             let status = simulation.cluster().get_store_status(stores[1]).unwrap();
-            assert_eq!((status.is_caught_up, status.is_vouching), (true, publisher_count == 1), "{disk:?}");
+            assert_eq!((status.is_caught_up, status.is_vouching), (true, true), "{disk:?}");
         }
         simulation.finish()?;
     }
@@ -254,5 +253,26 @@ fn write_that_fails_after_a_long_time_is_soon_repeated() -> TestResult {
     simulation.end_all_faults();
     let version = Some(simulation.get_saved_version());
     simulation.wait_until("retry", 35 * SECOND, |simulation| get_status(simulation).saved_version >= version)?;
+    simulation.finish()
+}
+
+#[test]
+fn lost_leader_stalled_disk_and_cut_between_the_operators_stop_no_lookup_and_no_version() -> TestResult {
+    let mut parameters = Parameters::default();
+    parameters.spec.publisher_count = 3;
+    let mut simulation = start_with_updates(9, parameters)?;
+    simulation.allow_refusals(false);
+    let cluster = simulation.cluster();
+    let (publishers, [a, b]) =
+        (cluster.list_role(Role::Publisher), Operator::BOTH.map(|operator| cluster.list_nodes(operator, Role::Store)));
+    let stall = Fault::Hosts(vec![publishers[1]], HostFault::StalledDisk);
+    // The faults add up.
+    for fault in [crash_hosts(&publishers[..1], DiskFault::Empty), Fault::Partition(a, b), stall] {
+        simulation.start_fault(fault.clone());
+        simulation.run_for(15 * SECOND)?;
+        let version = simulation.get_saved_version();
+        assert!(count_results(&mut simulation, BEYOND_FRESHNESS)?.0 > 0);
+        assert!(simulation.get_saved_version() > version, "{fault:?}");
+    }
     simulation.finish()
 }

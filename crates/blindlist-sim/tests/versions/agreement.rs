@@ -1,6 +1,7 @@
 //! Crashes during a publication, and concurrent publishers.
 
 use blindlist_runtime::simulation::{Crash, HostId, HostState};
+use blindlist_server::PublishError;
 
 use crate::cluster::*;
 
@@ -74,7 +75,7 @@ fn old_and_new_publisher_each_reach_one_operator() {
     cluster.world.heal_partitions();
     // The new publisher completes the version that operator A voted for, and only then writes its own.
     assert_eq!(cluster.wait_for_outcome(SECOND_PUBLISHER).unwrap().version, 3);
-    assert!(cluster.world.get_exit_reason(PUBLISHER).unwrap().contains("publisher-1"));
+    assert_eq!(cluster.list_leaders(), [SECOND_PUBLISHER]);
     cluster.record_confirmation(2, old_changes);
     cluster.record_confirmation(3, new_changes);
     cluster.check_history(&STORES);
@@ -91,7 +92,7 @@ fn fenced_publisher_cannot_save_what_it_proposed_to_a_minority() {
     assert!(has_staged(&cluster, A[0]) && cluster.poll_outcome(PUBLISHER).is_none());
     cluster.world.heal_partitions();
     cluster.check_history(&STORES);
-    assert_eq!(cluster.world.get_state(PUBLISHER), HostState::Down);
+    assert!(matches!(cluster.wait_for_outcome(PUBLISHER), Err(PublishError::Interrupted)));
     cluster.run_for(SECOND);
     assert_eq!(cluster.list_file_names(A[0], ".delta").len(), 1, "the conflicting file is removed");
 }
@@ -104,10 +105,8 @@ fn publishers_that_start_together_leave_one_writer() {
         cluster.world.set_wall_clock_offset(PUBLISHER, -1000);
         cluster.restart_hosts(&[PUBLISHER, SECOND_PUBLISHER]);
         cluster.run_for(2 * SECOND);
-        let is_running = |host: &HostId| cluster.world.get_state(*host) == HostState::Running;
-        let running: Vec<_> = [PUBLISHER, SECOND_PUBLISHER].into_iter().filter(is_running).collect();
-        assert_eq!(running.len(), 1, "seed={seed}");
-        assert_eq!(cluster.publish_from(running[0], create_upserts(0..1, "second")).version, 2);
+        assert_eq!(cluster.list_leaders(), [PUBLISHER], "seed={seed}");
+        assert_eq!(cluster.publish(create_upserts(0..1, "second")).version, 2);
     }
 }
 
@@ -161,13 +160,13 @@ fn publisher_that_started_during_a_partition_yields_to_the_later_standby() {
     cluster.publish_from(standby, Vec::new());
     cluster.world.heal_partitions();
     cluster.run_for(5 * SECOND);
-    assert_eq!(cluster.world.get_exit_reason(standby), None);
-    assert!(cluster.world.get_exit_reason(PUBLISHER).unwrap().contains("publisher-1 has started"));
+    assert_eq!(cluster.list_leaders(), [standby]);
+    assert!(cluster.get_publisher_status(PUBLISHER).unwrap().is_following);
     cluster.publish_from(standby, Vec::new());
 }
 
 #[test]
-fn later_of_two_publishers_that_started_during_an_outage_leads() {
+fn one_of_two_publishers_that_started_during_an_outage_leads() {
     for seed in 0..8 {
         let mut cluster = start_with_two_publishers(seed);
         cluster.crash_hosts(&[PUBLISHER]);
@@ -178,8 +177,8 @@ fn later_of_two_publishers_that_started_during_an_outage_leads() {
         }
         B.iter().for_each(|&host| cluster.world.resume_host(host));
         cluster.run_for(2 * SECOND);
-        let has_exited = [SECOND_PUBLISHER, PUBLISHER].map(|host| cluster.world.get_exit_reason(host).is_some());
-        assert_eq!(has_exited, [true, false], "seed={seed}");
+        assert_eq!(cluster.list_leaders(), [PUBLISHER], "seed={seed}");
+        assert!(cluster.get_publisher_status(SECOND_PUBLISHER).unwrap().is_following);
         cluster.publish_versions(1);
     }
 }

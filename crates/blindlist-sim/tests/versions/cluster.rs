@@ -174,6 +174,11 @@ impl Cluster {
         Some(self.world.get_node::<Publisher>(host)?.get_status(self.world.read_clock(host)))
     }
 
+    pub fn list_leaders(&self) -> Vec<HostId> {
+        let is_leader = |&host: &HostId| self.get_publisher_status(host).is_some_and(|status| status.is_leader);
+        (PUBLISHER..self.replica_count).filter(is_leader).collect()
+    }
+
     pub fn is_caught_up(&self, host: HostId) -> bool {
         self.get_status(host).is_some_and(|status| status.is_caught_up)
     }

@@ -2,6 +2,7 @@
 
 mod agreement;
 mod cluster;
+mod election;
 mod formats;
 mod freshness;
 mod history;

@@ -65,7 +65,7 @@ fn store_that_must_wait_for_a_dead_peer_names_it_and_recovers_when_it_starts_wit
 fn single_restarts_keep_a_quorum_while_a_successor_stays_staged() {
     let mut cluster = Cluster::start(&create_spec(), 2);
     cluster.run_for(2 * SECOND);
-    cluster.world.partition_both_ways(&A, &B);
+    cluster.world.partition_both_ways(&[A[0], A[1], A[2], PUBLISHER], &B);
     cluster.submit_changes(PUBLISHER, create_upserts(500..501, "staged"));
     cluster.run_for(5 * SECOND);
     assert_eq!([A, B].map(|hosts| count_vouching(&cluster, hosts)), [3, 3]);

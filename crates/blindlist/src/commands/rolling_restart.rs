@@ -7,11 +7,9 @@ use std::process::{Command, ExitCode, Stdio};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use blindlist_api::management::NotReadyCause;
-use blindlist_deploy::reports::StatusReport;
-use blindlist_protocol::{NodeId, Role};
+use blindlist_protocol::NodeId;
 
-use super::node_reports::{NodeReport, NodeReports, POLL_INTERVAL};
+use super::node_reports::{NodeReports, POLL_INTERVAL};
 use super::selection::NodeSelection;
 use crate::output::{print_line, print_progress};
 
@@ -52,11 +50,7 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
         arguments.dir.display()
     );
     let selected = arguments.selection.resolve(&reports.list_hosts())?;
-    let mut selected = selected.unwrap_or_else(|| reports.nodes.iter().map(|node| node.node).collect());
-    if let Err(error) = arguments.remove_standbys(&mut selected, reports.spec.publisher_count) {
-        print_progress(format_args!("stopped before the first host: {error:#}"));
-        return Ok(ExitCode::FAILURE);
-    }
+    let selected = selected.unwrap_or_else(|| reports.nodes.iter().map(|node| node.node).collect());
     let steps = list_steps(&reports, &selected);
     for (index, step) in steps.iter().enumerate() {
         let description = format!("{} on {}", step.join_names(), step.host);
@@ -80,29 +74,6 @@ fn list_steps(reports: &NodeReports, selected: &BTreeSet<NodeId>) -> Vec<Restart
 }
 
 impl Arguments {
-    /// Removes the stopped publishers from `selected` while another one leads, which their start would fence.
-    fn remove_standbys(&self, selected: &mut BTreeSet<NodeId>, publisher_count: usize) -> Result<()> {
-        if publisher_count == 1 || selected.iter().all(|node| node.role != Role::Publisher) {
-            return Ok(());
-        }
-        self.wait_until("the standby publishers are unknown", |reports| {
-            let is_leader = |node: &&NodeReport| {
-                let is_leading = |report: &StatusReport| report.health.cause != Some(NotReadyCause::NotLeader);
-                node.node.role == Role::Publisher && node.report.as_ref().is_some_and(is_leading)
-            };
-            let Some(leader) = reports.nodes.iter().find(is_leader) else {
-                return Some("no publisher reports that it leads".to_owned());
-            };
-            let is_standby = |node: &NodeId| node.role == Role::Publisher && reports.find_report(*node).is_none();
-            for node in selected.extract_if(.., is_standby) {
-                print_progress(format_args!("skipping the standby {node}, whose start would fence {}", leader.node));
-            }
-            None
-        })?;
-        ensure!(!selected.is_empty(), "only standby publishers are selected");
-        Ok(())
-    }
-
     fn run_step(&self, step: &RestartStep) -> Result<()> {
         // Two commands would otherwise act on the same verdict.
         let directory = File::open(&self.dir)?;

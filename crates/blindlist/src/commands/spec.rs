@@ -5,7 +5,8 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result};
 use blindlist_deploy::config::{LOOPBACK_DATAGRAM_SIZE, override_worker_layout, read_toml};
-use blindlist_protocol::{DEFAULT_PREFILTER_BITS, DefaultLoad, DeploymentSpec, Profile, WorkerLayout};
+use blindlist_deploy::{Host, matches_pattern};
+use blindlist_protocol::{DEFAULT_PREFILTER_BITS, DefaultLoad, DeploymentSpec, NodeId, Profile, WorkerLayout};
 use blindlist_scan::Backend;
 use toml::{Table, Value};
 
@@ -110,6 +111,18 @@ impl SpecArguments {
             if loopback_backend.is_some() { LOOPBACK_DATAGRAM_SIZE } else { settings.datagram_size };
         settings.datagram_size = self.datagram_size.unwrap_or(default_datagram_size);
         apply_overrides(&spec, overrides)
+    }
+
+    /// Lowers the profile's `publisher_count` to the publishers that `hosts` name, unless an option sets it.
+    pub fn fit_publishers<'a>(&self, spec: &mut DeploymentSpec, hosts: impl Iterator<Item = &'a Host>) -> Result<()> {
+        if !self.read_overrides()?.contains_key("publisher_count") {
+            let patterns: Vec<_> = hosts.flat_map(|host| &host.processes).collect();
+            let is_placed = |&index: &usize| {
+                patterns.iter().any(|pattern| matches_pattern(NodeId::new_publisher(index).into(), pattern))
+            };
+            spec.publisher_count = (1..spec.publisher_count).rfind(is_placed).unwrap_or(0) + 1;
+        }
+        Ok(())
     }
 
     pub fn read_overrides(&self) -> Result<Table> {

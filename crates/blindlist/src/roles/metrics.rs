@@ -29,6 +29,7 @@ pub(super) fn add_server_metrics(metrics: &mut Metrics, report: &ServerReport) {
         }
         RoleReport::Publisher { status, sources } => {
             add_replica_metrics(metrics, &status.replica);
+            metrics.add_gauge("publisher_leader", "1 if the publisher leads, and 0 for a standby or a candidate").set_count(status.is_leader);
             let faults = sources.feeds.iter().map(|(name, feed)| (name, feed.fault.is_some()));
             metrics.add_gauge("feed_fault", "1 if the list does not follow the feed's file, or with a dot its directory").set_by_label("feed", faults);
             let ages = sources.feeds.iter().map(|(name, feed)| (name, feed.get_age(read_clock().unix_seconds).unwrap_or_default().as_secs()));

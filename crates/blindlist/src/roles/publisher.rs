@@ -1,7 +1,7 @@
 //! The publisher process: its node, its local API and its watched directory.
 
-use std::fs;
-use std::path::Path;
+use std::fs::{self, File};
+use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -13,7 +13,7 @@ use blindlist_deploy::reports::RoleReport;
 use blindlist_feed::{ImportMode, ImportOptions};
 use blindlist_protocol::{FileId, NodeConfig, NodeSecret, Role};
 use blindlist_runtime::{
-    FileDisk, Now, OsRandom, Priority, Random, ThreadExecutor, lock, lower_thread_priority, read_clock,
+    Executor, FileDisk, Job, Now, OsRandom, Priority, Random, ThreadExecutor, lock, lower_thread_priority, read_clock,
 };
 use blindlist_server::{KeyStatus, Publisher, PublisherStatus};
 use blindlist_sources::{FeedDirectory, FeedWatcher, ListEditor, list_exempt_hashes};
@@ -28,6 +28,23 @@ use blindlist_service::{UploadLimit, serve_local_api, spawn_thread};
 const MAX_CONNECTIONS: usize = 64;
 /// Each large request may hold a whole list in memory.
 const MAX_UPLOADS: usize = 4;
+
+/// Runs each job under a lock of `directory`, which several publishers may share.
+struct FilterExecutor {
+    directory: PathBuf,
+    thread: ThreadExecutor,
+}
+
+impl Executor for FilterExecutor {
+    fn submit_job(&self, job: Job) {
+        let directory = self.directory.clone();
+        self.thread.submit_job(Box::new(move || {
+            // The job reports an unusable directory.
+            let _lock = File::open(directory).and_then(|file| file.lock().map(|()| file));
+            job();
+        }));
+    }
+}
 
 pub fn run_publisher(arguments: NodeArguments) -> Result<()> {
     let reloaded_sites = Arc::new(Mutex::new(None));
@@ -47,7 +64,10 @@ pub fn run_publisher(arguments: NodeArguments) -> Result<()> {
             FileDisk::open_public(directory, |name| name.starts_with("filter") || FileId::parse_name(name).is_some());
         publisher = publisher
             .with_filter_disk(Arc::new(disk.context("cannot open filter_directory")?))
-            .with_filter_executor(Arc::new(ThreadExecutor::new("filter-files", Priority::Background)));
+            .with_filter_executor(Arc::new(FilterExecutor {
+                directory: directory.clone(),
+                thread: ThreadExecutor::new("filter-files", Priority::Background),
+            }));
     }
     let (popular_hosts, popular_sites) = load_popular_sites(&process.loaded.file)?;
     if let Some(sites) = popular_sites {
@@ -56,6 +76,8 @@ pub fn run_publisher(arguments: NodeArguments) -> Result<()> {
 
     let (submitter, mut exchange_requests) = Submitter::new(process.loaded.file.clone());
     let submitter = Arc::new(submitter);
+    let marker_submitter = Arc::clone(&submitter);
+    spawn_thread("new-list", move || marker_submitter.wait_for_first_version())?;
     let (editor, write_versions) = ListEditor::new(submitter.clone(), popular_hosts);
     spawn_thread("list-editor", write_versions)?;
     let reloaded_editor = editor.clone();
@@ -117,7 +139,8 @@ impl ManagedNode for Publisher {
 
     fn get_health(status: &PublisherStatus) -> Health {
         let requirements = [
-            (status.is_leader, NotReadyCause::NotLeader),
+            (!status.is_disk_stalled, NotReadyCause::DiskStalled),
+            (status.is_leader || status.is_following, NotReadyCause::NotLeader),
             (status.saved_version.is_some(), NotReadyCause::CatchingUp),
             (!status.is_filter_directory_unusable, NotReadyCause::FilterDirectoryUnusable),
         ];

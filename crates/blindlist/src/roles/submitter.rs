@@ -1,7 +1,9 @@
 //! The hand-over of requests from the publisher's API and feed threads to its link thread.
 
 use std::mem;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, OnceLock, mpsc};
+use std::time::{Duration, UNIX_EPOCH};
 
 use blindlist_api::publisher_api::TableSize;
 
@@ -37,6 +39,9 @@ pub(super) struct Submitter {
     /// Held during a dry run, so that dry runs never fill the publisher's queue.
     dry_run_lock: Mutex<()>,
     node_file: NodeFile,
+    /// When the publisher drew its present epoch, in Unix nanoseconds, or 0 without one.
+    term_start: Arc<AtomicU64>,
+    has_version: Arc<OnceLock<()>>,
 }
 
 impl Submitter {
@@ -44,7 +49,16 @@ impl Submitter {
     pub fn new(node_file: NodeFile) -> (Self, impl FnMut(&mut Publisher)) {
         let submitter = Self { node_file, ..Self::default() };
         let (queue, mut pending) = (Arc::clone(&submitter.queue), Vec::new());
+        let (term_start, has_version) = (Arc::clone(&submitter.term_start), Arc::clone(&submitter.has_version));
+        let mut epoch = None;
         let exchange_requests = move |publisher: &mut Publisher| {
+            if mem::replace(&mut epoch, publisher.get_epoch()) != epoch {
+                let unix_time = epoch.and_then(|_| UNIX_EPOCH.elapsed().ok()).unwrap_or_default();
+                term_start.store(unix_time.as_nanos() as u64, Ordering::Relaxed);
+            }
+            if publisher.get_saved_number() > 0 {
+                has_version.get_or_init(|| ());
+            }
             for submission in queue.try_lock().map(|mut queue| mem::take(&mut *queue)).unwrap_or_default() {
                 match submission {
                     Submission::Request(request, slot) => pending.push((publisher.submit_request(request), slot)),
@@ -82,6 +96,16 @@ impl Submitter {
         receiver.recv().map_err(|_| Failure::Unavailable("the publisher has dropped the query".into()))
     }
 
+    /// Removes the marker of a new list once any publisher has saved a version.
+    pub fn wait_for_first_version(&self) {
+        self.has_version.wait();
+        self.remove_new_list_marker();
+    }
+
+    fn remove_new_list_marker(&self) {
+        self.node_file.remove_new_list_marker().unwrap_or_else(|error| tracing::warn!("{error}"));
+    }
+
     fn push_submission(&self, submission: Submission) {
         lock(&self.queue).push(submission);
     }
@@ -98,15 +122,17 @@ impl VersionWriter for Submitter {
             mode: if dry_run { RequestMode::DryRun } else { RequestMode::Write },
         };
         let version = self.run_request(request)?;
-        if version > 0
-            && let Err(error) = self.node_file.remove_new_list_marker()
-        {
-            tracing::warn!("{error}");
+        if version > 0 {
+            self.remove_new_list_marker();
         }
         Ok(version)
     }
 
     fn submit_query(&self, query: Query) {
         self.push_submission(Submission::Query(query));
+    }
+
+    fn get_term_start(&self) -> Option<Duration> {
+        Some(Duration::from_nanos(self.term_start.load(Ordering::Relaxed))).filter(|time| !time.is_zero())
     }
 }

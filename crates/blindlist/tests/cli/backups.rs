@@ -56,11 +56,11 @@ fn restored_stores_refuse_without_the_publisher_and_heal_with_it() {
     add_host(&fixture, "added.example");
 
     for has_publisher in [false, true] {
-        cluster.get_default_processes().into_iter().for_each(|name| cluster.kill_process(name).unwrap());
+        cluster.get_process_names().into_iter().for_each(|name| cluster.kill_process(name).unwrap());
         restored
             .iter()
             .for_each(|&name| copy_directory(&get_backup_directory(&fixture, name), &cluster.get_data_directory(name)));
-        let mut names = cluster.get_default_processes();
+        let mut names = cluster.get_process_names();
         names.retain(|&name| has_publisher || name != cluster.find_publisher());
         start_processes(&fixture, &names);
         cluster.wait_until_listening(&names, TIMEOUT).unwrap();

@@ -259,6 +259,7 @@ fn standby_with_an_empty_disk_and_its_own_files_neither_drops_nor_relists() {
         "--set publisher_count=2",
         &feeds.each_ref().map(|(name, hosts)| (name.as_str(), hosts.as_str())),
     );
+    fixture.run("cluster down publisher-1").expect_exit_code(0);
     fixture.run("allow current-0.example").expect_exit_code(0);
     fixture.write_file(
         "update.jsonl",
@@ -268,7 +269,9 @@ fn standby_with_an_empty_disk_and_its_own_files_neither_drops_nor_relists() {
 
     // The standby's host has other files, and nothing of the first publisher's disk.
     fixture.run("cluster down publisher-0").expect_exit_code(0);
-    fs::remove_dir_all(fixture.cluster_directory.join("data/publisher-0")).unwrap();
+    for name in ["publisher-0", "publisher-1"] {
+        fs::remove_dir_all(fixture.cluster_directory.join("data").join(name)).unwrap();
+    }
     fs::remove_dir_all(fixture.get_feed_path("")).unwrap();
     fixture.write_feed("stale.txt", &(format_hosts("stale", 1..20) + "dropped-yesterday.example\n"));
     let yesterday = SystemTime::now() - Duration::from_secs(24 * 3600);

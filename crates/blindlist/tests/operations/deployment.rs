@@ -33,7 +33,7 @@ fn planned_fleet_answers_at_the_listed_targets_and_ports() {
             expected_sockets.extend(sockets.map(|socket| format!("{host},{},udp,{}", socket.ip(), socket.port())));
         }
     }
-    assert_eq!(expected_sockets.len(), 1 + 2 * (3 * 2 + 4 * 2 + 3), "the publisher, stores, frontends and workers");
+    assert_eq!(expected_sockets.len(), 3 + 2 * (3 * 2 + 4 * 2 + 3), "the publishers, stores, frontends and workers");
     let rules: String = rehearsal.read_files("/firewall.csv").into_values().collect();
     let sockets = rules.lines().filter(|rule| rule.contains(",udp,")).map(|rule| rule.rsplitn(3, ',').last().unwrap());
     assert_eq!(BTreeSet::from_iter(sockets.map(String::from)), expected_sockets);

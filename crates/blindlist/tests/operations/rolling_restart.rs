@@ -41,13 +41,13 @@ fn every_slot_is_on_time_while_all_nodes_of_an_operator_restart() {
 }
 
 #[test]
-fn only_a_standby_of_a_leading_publisher_is_skipped() {
+fn every_publisher_restarts_and_a_silent_one_only_while_another_leads() {
     let fixture = Fixture::start_cluster("--synthetic 100 --no-agent --set publisher_count=2");
     let outcome = fixture.run("rolling-restart publisher-*").expect_exit_code(0);
-    assert_eq!(outcome.stdout, "restarted publisher-0 on localhost\n");
-    assert!(outcome.stderr.contains("skipping the standby publisher-1"), "{outcome:?}");
-    fixture.run("rolling-restart publisher-1").expect_exit_code(1);
-    fixture.run("cluster down publisher-0").expect_exit_code(0);
+    assert_eq!(outcome.stdout, "restarted publisher-0 on localhost\nrestarted publisher-1 on localhost\n");
+    fixture.run("cluster down publisher-1").expect_exit_code(0);
+    fixture.run("rolling-restart publisher-1").expect_exit_code(0);
+    fixture.run("cluster down publisher-0 publisher-1").expect_exit_code(0);
     fixture.run("rolling-restart --timeout 1 publisher-*").expect_exit_code(1);
 }
 

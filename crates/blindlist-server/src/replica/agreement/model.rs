@@ -3,8 +3,10 @@
 //! Operator A has three correct stores, one of which may lose its disk. Operator B is either malicious, and reports
 //! whatever lets A's stores and the publishers proceed, or correct, with stores that act in unison. Any report that a
 //! store has ever sent may be the latest that a receiver has, which covers loss, delay, partitions and crashes.
-//! [`restores`] takes the result as one step, and explores several numbers and histories.
+//! [`restores`] takes the result as one step, and explores several numbers and histories. [`election`] adds the
+//! recovery from the publishers.
 
+mod election;
 mod restores;
 
 use std::collections::BTreeSet;
@@ -76,7 +78,7 @@ enum Action {
 }
 
 fn create_report(state: State) -> Report {
-    Report { state, recovery: Recovery::CaughtUp, incarnations: [0; STORE_COUNT] }
+    Report { state, recovery: Recovery::CaughtUp, ..Report::default() }
 }
 
 fn create_view(reports: [Option<Report>; STORE_COUNT + 1]) -> View {

@@ -7,7 +7,7 @@
 //! | A store catches up from | This covers |
 //! |---|---|
 //! | Both other stores of its operator, with complete disks | The loss of one disk, and a restart of all stores |
-//! | Two stores of the other operator with complete disks, plus one store of its own or the leading publisher. The two must have caught up, unless the third or the only publisher has answered too | One dead store plus one restart, and the loss of all three disks |
+//! | Two stores of the other operator with complete disks, plus one store of its own or the leading publisher. The two must have caught up, unless the third or a confirmed leader has answered too | One dead store plus one restart, and the loss of all three disks |
 //! | All five other stores | The first start, and a restore |
 //! | Four other stores, if all five have a seed file and the sixth stays silent. The store then votes too | The same with one dead store. Both operators have then lost more than one disk |
 //!
@@ -39,13 +39,15 @@ impl View {
         self.get_store(store).is_some_and(|own| own.state.covers(&report.state))
     }
 
-    fn covers_leader(&self, store: StoreId) -> bool {
-        self.publishers.iter().any(|report| report.recovery == Recovery::CaughtUp && self.is_covered(store, report))
+    fn iter_covered_leaders(&self, store: StoreId) -> impl Iterator<Item = &Report> {
+        self.publishers
+            .iter()
+            .filter(move |report| report.recovery == Recovery::CaughtUp && self.is_covered(store, report))
     }
 
-    /// Returns whether `store` covers every proposal. A leader with a standby may have been fenced without knowing it.
+    /// Returns whether `store` covers every proposal. A leader alone may have been deposed without knowing it.
     fn covers_all_proposals(&self, store: StoreId) -> bool {
-        self.has_single_publisher && self.covers_leader(store)
+        self.iter_covered_leaders(store).any(|leader| self.confirms_leader(leader))
     }
 
     /// Returns whether `store` has caught up, so that it may sign receipts and feed workers.
@@ -66,7 +68,7 @@ impl View {
         own_complete_count == STORE_COUNT - 1
             || (other_complete_count >= STORE_QUORUM
                 && is_other_current
-                && (own_count > 0 || self.covers_leader(store)))
+                && (own_count > 0 || self.iter_covered_leaders(store).next().is_some()))
             || own_count + other_count == 2 * STORE_COUNT - 1
     }
 

@@ -8,16 +8,6 @@ use blindlist_runtime::Now;
 
 use super::{Peer, PeerProcess, Peers};
 use crate::replica::HistoryConflict;
-use crate::replica::epoch::get_publisher_index;
-
-impl Peer {
-    /// Returns the epoch that the peer has promised, and for how long the publisher of that epoch has run at `now`.
-    fn get_publisher_uptime_ms(&self, now: Now) -> Option<(u64, u64)> {
-        let (epoch, (time, summary)) =
-            (self.report.as_ref()?.promise.as_ref()?.get_unverified().epoch, self.process.summary?);
-        Some((epoch, summary.publisher_uptime_ms?.saturating_add((now.time - time).as_millis() as u64)))
-    }
-}
 
 impl Peers {
     pub fn get_count(&self) -> usize {
@@ -121,33 +111,6 @@ impl Peers {
     pub fn find_aged_number(&self) -> u64 {
         let own_stores = self.iter_reports().filter(|(_, node, _)| node.party == self.node.party);
         own_stores.filter_map(|(index, ..)| Some(self.peers[index].process.summary?.1.aged_number)).max().unwrap_or(0)
-    }
-
-    /// Returns for how long the publisher of `epoch` has run, if it is responsive.
-    pub fn find_publisher_uptime_ms(&self, epoch: u64, now: Now) -> Option<u64> {
-        let publishers =
-            self.iter_responsive_peers(now).filter(|peer| peer.node.role == Role::Publisher && self.is_shared(peer));
-        let mut uptimes = publishers.filter_map(|peer| peer.get_publisher_uptime_ms(now));
-        uptimes.find(|&(other, _)| other == epoch).map(|(_, uptime_ms)| uptime_ms)
-    }
-
-    /// Returns the highest promised epoch whose publisher has run for more than `uptime_ms`, or 0.
-    pub fn find_earlier_publisher_epoch(&self, uptime_ms: u64, now: Now) -> u64 {
-        let uptimes = self
-            .iter_responsive_peers(now)
-            .filter(|peer| self.is_shared(peer))
-            .filter_map(|peer| peer.get_publisher_uptime_ms(now));
-        uptimes.filter(|&(_, other_ms)| other_ms > uptime_ms).map(|(epoch, _)| epoch).max().unwrap_or(0)
-    }
-
-    /// Returns the index of another publisher that both operators follow, and that has run for less than `uptime_ms`.
-    pub fn find_later_publisher(&self, uptime_ms: u64, now: Now) -> Option<u32> {
-        let find_index = |peer: &Peer| {
-            let (epoch, other_uptime_ms) = peer.get_publisher_uptime_ms(now).filter(|_| self.is_shared(peer))?;
-            Some(get_publisher_index(epoch)).filter(|&index| index != self.node.index && other_uptime_ms < uptime_ms)
-        };
-        let index = self.iter_responsive_peers(now).find_map(find_index)?;
-        self.has_responsive_quorums(now, |peer| find_index(peer) == Some(index)).then_some(index)
     }
 }
 

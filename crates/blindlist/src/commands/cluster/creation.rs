@@ -78,6 +78,9 @@ impl CreationArguments {
         let backend = placement.is_none().then(|| select_backend(self.backend.as_deref())).transpose()?;
         let mut spec = self.spec.create_spec(max_records, backend)?;
         spec.cell_count = self.cells.unwrap_or(spec.cell_count);
+        if let Some(placement) = &placement {
+            self.spec.fit_publishers(&mut spec, placement.hosts.values())?;
+        }
         spec.validate()?;
         check_spec(&spec)?;
         let (generation, settings) = (&spec.generation, &spec.settings);

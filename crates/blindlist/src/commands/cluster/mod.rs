@@ -144,7 +144,7 @@ pub fn run(command: Command) -> Result<ExitCode> {
                 cluster.get_process_names().into_iter().any(|name| cluster.get_state(name) == ProcessState::Paused);
             let is_whole_cluster = target.host.is_none() && names.is_empty() && !has_paused_process;
             if wait || (is_whole_cluster && !no_wait) {
-                let names = if names.is_empty() { cluster.get_default_processes() } else { names };
+                let names = if names.is_empty() { cluster.get_process_names() } else { names };
                 cluster.wait_for_processes(&names, timeout.get_timeout())?;
             } else {
                 cluster.wait_until_listening(&started, timeout.get_timeout())?;

@@ -11,7 +11,8 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::{Result, ensure};
-use blindlist_deploy::site::{KeyMode, RootKey, Site, SitePlan, receive_request};
+use blindlist_deploy::config::read_toml;
+use blindlist_deploy::site::{KeyMode, RootKey, Site, SiteFile, SitePlan, receive_request};
 use blindlist_protocol::{Delegation, NodeId, Party};
 use blindlist_runtime::read_clock;
 use blindlist_table::MAX_RECORDS;
@@ -187,8 +188,12 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
             let party = Party::ALL[party as usize];
             print_line(format_args!("root key of {party}: {}", site.create_root_key(party, &key.root_key)?))
         }
-        InitStep::Generation { key, number, max_records, spec } => {
-            let mut spec = spec.create_spec(max_records, None)?;
+        InitStep::Generation { key, number, max_records, spec: spec_arguments } => {
+            let mut spec = spec_arguments.create_spec(max_records, None)?;
+            if site.get_site_file().exists() {
+                let file: SiteFile = read_toml(&site.get_site_file())?;
+                spec_arguments.fit_publishers(&mut spec, file.hosts.values())?;
+            }
             spec.generation.number = number;
             site.create_generation(&RootKey::read(&key.root_key)?, &spec)?.into_iter().try_for_each(print_path)
         }

@@ -217,7 +217,7 @@ impl Layout {
         })
     }
 
-    /// Returns the hosts `a-0`, `b-0` and so on, and `publisher` or `publisher-0` and so on.
+    /// Returns the hosts `a-0`, `b-0` and so on, and `publisher`, `publisher-1` and so on.
     ///
     /// The members of a group have consecutive indices, and so are on different machines and in different zones.
     pub fn create_placement(&self) -> Placement {
@@ -259,7 +259,7 @@ impl Layout {
             }
         }
         for index in 0..self.spec.publisher_count {
-            let name = if self.spec.publisher_count == 1 { "publisher".into() } else { format!("publisher-{index}") };
+            let name = if index == 0 { "publisher".into() } else { format!("publisher-{index}") };
             assign_host(name, index, NodeId::new_publisher(index));
         }
         placement

@@ -58,6 +58,9 @@ pub struct Arguments {
     /// Spread each party over this many zones, at least 3, and size for the loss of one
     #[arg(long, value_name = "N", default_value_t = 1)]
     zones: usize,
+    /// The publishers, of which one leads [default: 3 in profile fleet or with --zones, otherwise 1]
+    #[arg(long, value_name = "N")]
+    publishers: Option<NonZeroUsize>,
     /// The CPUs of one machine [default: this machine's]
     #[arg(long, value_name = "N")]
     machine_cpus: Option<NonZeroUsize>,
@@ -97,9 +100,9 @@ impl Arguments {
         spec.set_worker_layout(profile, self.workers.get_layout())?;
         spec.settings.datagram_size = self.datagram_size.unwrap_or(spec.settings.datagram_size);
         spec.generation.number = self.generation.get();
-        if self.zones > 1 {
-            spec.publisher_count = STORE_COUNT;
-        }
+        let default_count = if self.zones > 1 { STORE_COUNT } else { spec.publisher_count };
+        spec.publisher_count = self.publishers.map_or(default_count, NonZeroUsize::get);
+        spec.validate()?;
         Ok(spec)
     }
 

@@ -1,0 +1,38 @@
+//! When a publisher without an epoch draws one. [The agreement](crate::replica::agreement) decides whether it leads.
+
+use std::time::Duration;
+
+use blindlist_runtime::Time;
+
+use crate::replica::agreement::View;
+use crate::replica::epoch::get_publisher_index;
+
+const MIN_RANK_DELAY: Duration = Duration::from_secs(5);
+
+pub(super) struct ElectionTimer {
+    index: u32,
+    /// For how long each publisher leaves the succession to the one before it.
+    rank_delay: Duration,
+    /// The highest known epoch, whether the stores do not hear its publisher, and since when both are so.
+    observation: Option<((u64, bool), Time)>,
+}
+
+impl ElectionTimer {
+    pub fn new(index: u32, silence_timeout: Duration) -> Self {
+        Self { index, rank_delay: silence_timeout.max(MIN_RANK_DELAY), observation: None }
+    }
+
+    /// Returns whether it is this publisher's turn to succeed the one of `known_epoch`.
+    ///
+    /// A restarted leader is first and does not wait, and the higher indices follow it in a cycle. A publisher that
+    /// `has_write` waits only for a new leader's first version, whose epoch is `saved_epoch`, so that two writers both advance.
+    pub fn poll_turn(&mut self, view: &View, known_epoch: u64, saved_epoch: u64, has_write: bool, now: Time) -> bool {
+        let is_vacant = view.has_voter_quorums() && view.lacks_leader(known_epoch);
+        self.observation.take_if(|(observed, _)| *observed != (known_epoch, is_vacant));
+        let age = now - self.observation.get_or_insert(((known_epoch, is_vacant), now)).1;
+        let count = view.publisher_count as u32;
+        let rank = (self.index + count - get_publisher_index(known_epoch) % count) % count;
+        is_vacant && age >= self.rank_delay * rank
+            || has_write && (saved_epoch >= known_epoch || age >= self.rank_delay)
+    }
+}

@@ -1,0 +1,56 @@
+//! Which publisher leads, and how a restarted store learns that no later one has.
+//!
+//! Publishers have no links to each other, and nothing here relies on their disks. Each reports the highest epoch that
+//! its process knows, and so *endorses* that epoch and all lower ones.
+//!
+//! 1. A store reports which publisher processes endorse its promise.
+//! 2. A publisher leads only if both stores of each quorum name the same [`count_electors`] processes.
+//! 3. A publisher process is *synchronized* once it has heard a quorum of voters of each operator. That quorum shares a
+//!    store with the one of rule 2, so the process knows every epoch that its predecessors have elected.
+//! 4. A leader is *confirmed* if more synchronized publishers know no higher epoch than can be outside its electors.
+//!
+//! So no later epoch had a leader when the confirmation began, and no earlier report can elect one. Timeouts only
+//! choose who draws the next epoch.
+
+use blindlist_protocol::messages::replication::Recovery;
+use blindlist_protocol::{Operator, STORE_QUORUM};
+
+use super::{Report, View};
+
+/// Returns how many of `publisher_count` publishers elect a leader. Either of two can, and then both must confirm it.
+fn count_electors(publisher_count: usize) -> usize {
+    publisher_count.div_ceil(2)
+}
+
+/// Returns how many of `publisher_count` publishers confirm a leader.
+pub(super) fn count_confirmers(publisher_count: usize) -> usize {
+    publisher_count + 1 - count_electors(publisher_count)
+}
+
+impl View {
+    /// Returns whether the stores of a quorum name enough identical publisher processes as endorsers.
+    pub(super) fn has_electors(&self, [first, second]: [&Report; STORE_QUORUM]) -> bool {
+        let endorsers = first.endorsers.iter().zip(second.endorsers);
+        endorsers.filter(|&(&first, second)| first != 0 && first == second).count()
+            >= count_electors(self.publisher_count)
+    }
+
+    /// Returns whether no publisher had led with a higher epoch than `leader` when the receiving process started.
+    pub(super) fn confirms_leader(&self, leader: &Report) -> bool {
+        let is_confirmer =
+            |report: &&Report| report.recovery != Recovery::Incomplete && report.known_epoch <= leader.state.promise;
+        self.publishers.iter().filter(is_confirmer).count() >= count_confirmers(self.publisher_count)
+    }
+
+    /// Returns whether each operator has a quorum of voters. A new epoch could not lead otherwise, and would only
+    /// depose the leader that restarted stores recover from.
+    pub fn has_voter_quorums(&self) -> bool {
+        self.has_both_quorums(|store| store.recovery == Recovery::CaughtUp)
+    }
+
+    /// Returns whether a quorum of some operator hears no working publisher with `known_epoch` or a higher one.
+    pub fn lacks_leader(&self, known_epoch: u64) -> bool {
+        let is_silent = |store: &Report| !store.has_leader || store.state.promise < known_epoch;
+        Operator::BOTH.into_iter().any(|operator| self.find_quorum(operator, is_silent).is_some())
+    }
+}
