@@ -54,10 +54,37 @@ An earlier round at normal priority gave 354 and 676 ms in Chromium. Two variant
 | Variant, without → with | Chromium | Firefox |
 |---|---|---|
 | The listener releases each script without a check | 389 → 551 | 282 → 458 |
-| Checks and events share native messages ([patch](../experiments/batched_native_messages.patch)) | 384 → 496 | 387 → 822 |
+| Checks and events share native messages | 384 → 496 | 387 → 822 |
 
 In Chromium the listener alone explains the overhead, and in Firefox about 40% of it. It exceeds the target in both, so no extension that sees every subresource meets the target on this machine.
-The guess was that the number of native messages explains the rest in Firefox, but batches gained nothing, and are not used. Their sizes were not recorded.
+The guess was that the number of native messages explains the rest in Firefox, but those batches gained nothing. Their sizes were not recorded.
+
+### Batches by time
+
+The guess was right. That variant sent a batch at the next task, and each request arrives in a task of its own, so probably few shared one. Now a message goes out at once unless one has within 10 ms, and the rest share the next.
+These are medians of 9 loads without a server delay, in ms, on 8 reserved vCPUs of the Zen 5, whose others were busy. The two Firefox columns are separate runs.
+
+| Variant | Chromium | Firefox | Firefox |
+|---|---|---|---|
+| No extension | 214 | 233 | 268, 264 |
+| A listener for navigations only | 267 | 243 | |
+| A listener that releases every request, and no other code | 259 | 323 | 326 |
+| The extension without its checks of subresources | 295 | 344 | |
+| One message for each check | 322 | 456 | 501, 536 |
+| **Batches of 10 ms** | | | 392, 368 |
+| Batches of 30 ms | | | 366 |
+| Batches of 10 ms, without the three other `webRequest` listeners | | | 418 |
+
+The whole benchmark then gave these medians on the same CPUs, each before and after the batches, but not alternately.
+
+| Browser, server delay | Without | With, before | Without | With batches |
+|---|---|---|---|---|
+| Chromium, 0 ms | 212, 192, 201 | 378, 357, 359 | 191, 199, 200 | 340, 339, 325 |
+| Chromium, 30 ms | 482, 483, 489 | 648, 640, 680 | 475, 480, 476 | 651, 654, 652 |
+| Firefox, 0 ms | 249, 246, 262 | 533, 641, 544 | 275, 283, 259 | 432, 461, 449 |
+| Firefox, 30 ms | 313, 313, 323 | 552, 590, 591 | 316, 315, 330 | 444, 443, 429 |
+
+Batches halve the overhead in Firefox, and change little in Chromium. The empty listener alone adds 45 to 90 ms, so no gate meets the target of 30 ms on this machine. Only holding fewer kinds of request would, and that lets listed scripts load.
 
 ## Tests
 
@@ -105,9 +132,19 @@ Someone who did not write the extension compared a loopback server's record with
 | In Chromium, a listed page whose service worker forwards the navigation got an error page and no warning. | Fixed, with a test in `requests`: a navigation that fails with `ERR_FAILED` is checked. Other errors, such as `ERR_ABORTED`, leave the previous page in the tab. |
 | On a loaded machine, Firefox closed 5 of the 8 newly listed tabs after the 2 s timeout, and left no warning for them. | A warning page that started late in the closing tab could close the separate one. That is fixed, with a test in `faults`. The run was not repeated. A slow browser still closes such tabs. |
 | "Proceed" does not release such a request, by the code: it has no tab. | In the manual. An exception for the host would apply to every tab. |
-| Chromium sends a shared or service worker's WebSocket, an Early Hints preload, and Reporting API and NEL reports to a listed URL. | **Open**, and in the manual. The listener gets no event for them. Removing the report headers would add a blocking event to each response. |
-| In Chromium, a listed frame that a service worker answers is never checked. Firefox's `about:reader?url=` fetches a listed URL. | Open, and in the manual. |
+| Chromium sends a shared or service worker's WebSocket, an Early Hints preload, and Reporting API and NEL reports to a listed URL. | In the manual, since no API stops them: see below. |
+| In Chromium, a listed frame that a service worker answers is never checked. Firefox's `about:reader?url=` fetches a listed URL. | In the manual. A warning now replaces the reader view, with a test in `warnings`. |
 | `view-source:` of a listed URL sends no request, but shows no readable warning. | Open. |
+
+A later experiment in Chromium 156, with an HTTP/2 server on loopback, tried the other APIs:
+
+| Extension | `fetch` | Shared worker's WebSocket | Early Hints | `Report-To` with NEL | `Reporting-Endpoints` |
+|---|---|---|---|---|---|
+| None | Sent | Sent | Sent | Sent | Sent |
+| A `declarativeNetRequest` rule that blocks the host | Blocked | Sent | Sent | Sent | Sent |
+| A blocking `onHeadersReceived` with `extraHeaders` that removes those headers and `Link` | Sent | Sent | Sent | Sent | Blocked |
+
+Filtering `Reporting-Endpoints` was not built: a site gets the same report through `Report-To`. For the redirect of a resumed download in Firefox, the only means is to cancel and restart every resumption, which discards the partial file.
 
 Requests to a listed URL went out between the agent's kill and its restart, as the manual says for an outage, and none during the pause.
 The controls of background fetches and attribution reports arrived in neither browser, so those are not tested. Nor are `ping` and prefetches in Firefox, or URLs of over 1 MB there.

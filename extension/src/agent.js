@@ -10,6 +10,11 @@ const RECONNECT_INTERVAL_MS = 5000;
 /** The agent refuses a longer URL. */
 const MAX_URL_LENGTH = 2 * 1024 * 1024;
 
+/** A native message costs the browser far more than a check, so the requests within this time after one share the next. */
+const BATCH_INTERVAL_MS = 10;
+/** These keep a native message below the relay's limit. */
+const [MAX_BATCH_LENGTH, MAX_BATCHED_URL_LENGTH] = [128, 8192];
+
 /** @type {AgentStatus} */
 const UNAVAILABLE_STATUS = { protection: { state: "off", cause: "agent_unavailable" } };
 /** @type {Set<(status: AgentStatus) => void>} Each is called at every change of the protection or the version. */
@@ -24,6 +29,9 @@ class Connection {
   #checks = new Map();
   /** @type {Map<string, { sentCount: number, deferred: Check[] }>} The callers that have checks at the agent. */
   #callers = new Map();
+  /** @type {object[]} */
+  #batch = [];
+  #batchEndMs = 0;
   #nextId = 0;
   #missedHeartbeatCount = 0;
   /** Set by the agent's first message. */
@@ -38,7 +46,9 @@ class Connection {
   openPort() {
     if (this.#port) return this.#port;
     const port = (this.#port = chrome.runtime.connectNative(HOST_NAME));
-    port.onMessage.addListener((event) => this.#handleEvent(event));
+    port.onMessage.addListener((/** @type {AgentEvent[]} */ events) =>
+      events.forEach((event) => this.#handleEvent(event)),
+    );
     port.onDisconnect.addListener(() => this.#handleLoss(chrome.runtime.lastError?.message ?? "the port closed"));
     this.requestStatus();
     return port;
@@ -48,10 +58,24 @@ class Connection {
     this.#postMessage({ command: "watch_status" });
   }
 
-  /** @param {object} message */
+  /** @param {{ id?: number, url?: string, caller?: string, command?: string }} message */
   #postMessage(message) {
     try {
-      this.openPort().postMessage(message);
+      this.openPort();
+    } catch (error) {
+      return this.#handleLoss(String(error));
+    }
+    const [length, delayMs] = [this.#batch.push(message), this.#batchEndMs - performance.now()];
+    const isFull = length === MAX_BATCH_LENGTH || (message.url?.length ?? 0) > MAX_BATCHED_URL_LENGTH;
+    if (isFull || delayMs <= 0) this.#flushBatch();
+    else if (length === 1) setTimeout(() => this.#flushBatch(), delayMs);
+  }
+
+  #flushBatch() {
+    if (this.#batch.length === 0) return;
+    this.#batchEndMs = performance.now() + BATCH_INTERVAL_MS;
+    try {
+      this.#port?.postMessage(this.#batch.splice(0));
     } catch (error) {
       this.#handleLoss(String(error));
     }
@@ -145,6 +169,7 @@ class Connection {
   /** @param {string} code @param {string} cause */
   #closePort(code, cause) {
     this.#port?.disconnect();
+    this.#batch = [];
     [this.#port, this.#lookupTimeMs, this.#missedHeartbeatCount] = [undefined, NaN, 0];
     this.onStatus((this.#status = UNAVAILABLE_STATUS));
     const checks = [...this.#checks.values(), ...[...this.#callers.values()].flatMap(({ deferred }) => deferred)];

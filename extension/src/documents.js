@@ -21,11 +21,16 @@ const replacements = new Map();
 const falseMatchUrls = new Map();
 let checkedState = "";
 
+/** Firefox's reader view loads its page without any request that an extension sees. @param {string} url */
+const unwrapReaderUrl = (url) => (url.startsWith("about:reader?") && new URL(url).searchParams.get("url")) || url;
+
 /** Returns the tab if it still shows the origin of `url`. @param {number} tabId @param {string} url */
 async function findTabAtOrigin(tabId, url) {
   const tab = await findTab(tabId);
   // Firefox reports an empty document while the tab changes its process.
-  return tab?.url && (tab.url === "about:blank" || new URL(tab.url).origin === new URL(url).origin) ? tab : undefined;
+  return tab?.url && (tab.url === "about:blank" || new URL(unwrapReaderUrl(tab.url)).origin === new URL(url).origin)
+    ? tab
+    : undefined;
 }
 
 /** @param {chrome.tabs.Tab} tab @param {Warning} warning */
@@ -69,6 +74,7 @@ const getDocumentCaller = (url) => releases.get(url)?.caller ?? { name: new URL(
 chrome.webNavigation.onCommitted.addListener(({ tabId, frameId, url }) => {
   if (frameId !== 0) return;
   if (url.startsWith(WARNING_URL)) replacements.delete(tabId);
+  url = unwrapReaderUrl(url);
   if (/^https?:/.test(url)) void checkDocument(tabId, url, getDocumentCaller(url));
 });
 

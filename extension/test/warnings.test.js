@@ -354,6 +354,14 @@ describe("warnings", () => {
     await waitForNoWarning();
   });
 
+  it("replaces the reader view of a listed page", { skip: !IS_FIREFOX && "Chromium has none" }, async () => {
+    const url = `about:reader?url=${encodeURIComponent(LISTED_URL)}`;
+    await browser.evaluateInChrome(`void openTrustedLinkIn("${url}", "tab")`);
+    await waitForWarning("listed", /phishing\.test/);
+    const isReaderOpen = async () => (await browser.listTabs()).some((tab) => tab.url.startsWith("about:reader"));
+    await waitUntil("the reader view has closed", async () => !(await isReaderOpen()));
+  });
+
   it("keeps a complete file when its URL is listed", async () => {
     const tabId = await openPage("https://complete.test/");
     await clickLink(tabId, "/file.txt");
