@@ -72,6 +72,16 @@ The state has 1,045 MB instead of 608, and the first import replicates 565 MB of
 The feed's times vary with the load (343 in the worst run), and show no ratio. Nothing was timed end to end at 16 million entries. Each further byte of a URL is one more byte of the delta, so a feed
 whose URLs average over about 50 bytes exceeds 1.25 times the bytes. So does a replacing `publish` of domains, which had no state: about 91 bytes an entry instead of 54, by calculation. Compressing delta files would remove most of that, and was not tried.
 
+Release builds, alternately on 8 reserved vCPUs, with the commands of `experiments/import_time.sh`. The target is at most 1.25 times, and the worst pair has 1.18.
+
+| Seconds | 384b76a | 48e4fabd |
+|---|---|---|
+| `publish --update` | 11.2, 9.3, 8.0 | 8.9, 8.8, 9.0 |
+| A new feed | 11.9, 9.3, 8.7 | 9.9, 9.8, 10.3 |
+| `allow` | 0.88, 0.60, 0.67 | 0.41, 0.41, 0.41 |
+
+`measure_sources` again, in the dev profile with 8 threads at a load average above 50: `search` 0.21 to 0.64 s, and the planning of `allow` 0.26 to 0.99 s, in four rounds at 16 million entries.
+
 ## Deleted and changed tests
 
 The new tests are in `crates/blindlist-sources/tests/sources`.
