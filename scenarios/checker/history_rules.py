@@ -652,7 +652,7 @@ def check_client_links(record, packets, report):
     )
     for (protocol, source, _), ticks in links.items():
         shapes[protocol, source[0] in agents].update(
-            sizes for _, sizes in ticks if protocol == "tcp" or max(sizes) > 350
+            sizes for _, sizes in ticks if protocol == "tcp" or max(sizes) > 346
         )
     phases = collections.defaultdict(list)
     for phase in record["load_phases"]:
@@ -856,7 +856,7 @@ def plant_faults(directory):
             for index, packet in enumerate(state["packets"])
             if packet.time > middle
             and packet.protocol == protocol
-            and packet.size > 350
+            and packet.size > 346
             and getattr(packet, side)[0] == ips[name]
         )
 

@@ -32,7 +32,7 @@ pub struct ClientOptions {
     pub fetcher: Option<Arc<dyn Fetcher>>,
     /// Runs a [`Client`](crate::Client) without links, for a device that cannot send in every tick.
     ///
-    /// It saves the links' 1.35 MB an hour and their wake-ups. It is off because every check then ends with
+    /// It saves the links' 1 MB an hour and their wake-ups. It is off because every check then ends with
     /// [`Refusal::LinksDisabled`](crate::Refusal::LinksDisabled), suspected or not, and because the times of
     /// [`Checker::update_prefilter`](crate::Checker::update_prefilter) follow the
     /// user's activity. See `journal/protection-state.md`.

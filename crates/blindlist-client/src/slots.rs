@@ -116,7 +116,7 @@ pub(crate) struct FrameSource {
 
 pub(crate) struct SlotTracker {
     trust: Trust,
-    layout: ClientLayout,
+    pub layout: ClientLayout,
     slot_count: usize,
     deadline: Duration,
     request_interval: Duration,

@@ -9,10 +9,12 @@ use zeroize::Zeroizing;
 use crate::counters::DropCause;
 use crate::datagram::{HEADER_SIZE, Header, KEY_SIZE, MAX_TRAILER_SIZE, TAG_SIZE, Trailer};
 use crate::replay::ReplayWindow;
-use crate::{FrameWriter, Shape};
+use crate::{FrameWriter, MIN_DATAGRAM_SIZE, Shape};
 
 /// Bytes after which keys are discarded: 2^35 AES blocks keep the distinguishing advantage below 2^-58.
 const MAX_VOLUME: u64 = 1 << 39;
+// A header has 32 bits of the counter.
+const _: () = assert!(MAX_VOLUME / (MIN_DATAGRAM_SIZE as u64) < 1 << 31);
 /// How long a session outlives its rekey interval. It bounds the use of an expired credential.
 pub(crate) const REKEY_GRACE_PERIOD: Duration = Duration::from_secs(600);
 

@@ -4,17 +4,17 @@
 //!
 //! | Bytes | Field |
 //! |---|---|
-//! | 1 | Flags. Bit 0: sealed. Bit 1: key phase. Bits 2-4: trailer kind. Bits 5-7: format version, 1 |
+//! | 1 | Flags. Bit 0: sealed. Bit 1: key phase. Bits 2-4: trailer kind. Bits 5-7: format version, 2 |
 //! | 4 | The receiver's connection ID. Towards a client it is always the client's `route` |
-//! | 8 | Counter |
+//! | 4 | Counter. A session ends at its volume limit before the counter wraps |
 //! | rest | Frames and zero padding, encrypted |
 //! | 16 | AES-256-GCM tag |
 //! | by kind | Handshake trailer, in the first datagram of a tick only |
 //!
-//! The keys are Noise's split keys. The nonce is four zero bytes and the big-endian counter. The associated data is the
+//! The keys are Noise's split keys. The nonce is eight zero bytes and the big-endian counter. The associated data is the
 //! header followed by the trailer. A link without a session sends unsealed datagrams, with zeros in place of the
 //! counter, frames and tag, except for a notice between servers (`peer/notice.rs`).
-//! Datagrams have 350 to 65,507 bytes; only a cookie reply is shorter.
+//! Datagrams have 346 to 65,507 bytes; only a cookie reply is shorter.
 //!
 //! | Kind | Trailer | Bytes | Contents |
 //! |---|---|---|---|
@@ -33,8 +33,8 @@
 use std::net::SocketAddr;
 use std::ops::Range;
 
-/// Flags (1), the receiver's connection ID (4) and the counter (8).
-pub(crate) const HEADER_SIZE: usize = 13;
+/// Flags (1), the receiver's connection ID (4) and the counter (4).
+pub(crate) const HEADER_SIZE: usize = 9;
 pub(crate) const TAG_SIZE: usize = 16;
 pub(crate) const DATAGRAM_OVERHEAD: usize = HEADER_SIZE + TAG_SIZE;
 pub(crate) const MAX_TRAILER_SIZE: usize = TrailerKind::Response.get_size();
@@ -58,7 +58,7 @@ pub const FLAG_SEALED: u8 = 1;
 const FLAG_KEY_PHASE: u8 = 2;
 const TRAILER_SHIFT: u8 = 2;
 /// The format version, in the top three bits of the flags.
-const VERSION: u8 = 1 << 5;
+const VERSION: u8 = 2 << 5;
 const VERSION_MASK: u8 = 7 << 5;
 
 /// The handshake message at the end of a datagram.
@@ -139,7 +139,7 @@ impl Header {
             key_phase: flags & FLAG_KEY_PHASE != 0,
             trailer_kind: *TrailerKind::ALL.get(usize::from((flags & !VERSION_MASK) >> TRAILER_SHIFT))?,
             connection_id: u32::from_le_bytes(*connection_id),
-            counter: u64::from_le_bytes(*rest.first_chunk()?),
+            counter: u32::from_le_bytes(*rest.first_chunk()?).into(),
         };
         let min_size = DATAGRAM_OVERHEAD + header.trailer_kind.get_size();
         (flags & VERSION_MASK == VERSION && datagram.len() >= min_size).then_some(header)
@@ -152,7 +152,7 @@ impl Header {
             | (u8::from(self.key_phase) * FLAG_KEY_PHASE)
             | (u8::from(self.is_sealed) * FLAG_SEALED);
         datagram[1..5].copy_from_slice(&self.connection_id.to_le_bytes());
-        datagram[5..HEADER_SIZE].copy_from_slice(&self.counter.to_le_bytes());
+        datagram[5..HEADER_SIZE].copy_from_slice(&(self.counter as u32).to_le_bytes());
         let trailer_start = datagram.len() - self.trailer_kind.get_size();
         datagram[trailer_start..].copy_from_slice(trailer);
     }

@@ -4,7 +4,7 @@ use blindlist_runtime::MAX_DATAGRAM_SIZE;
 
 use crate::datagram::{DATAGRAM_OVERHEAD, MAX_TRAILER_SIZE, TrailerKind};
 use crate::frame::FRAME_HEADER_SIZE;
-use crate::lane::CHUNK_OVERHEAD;
+use crate::lane::{CHUNK_OVERHEAD, SMALL_CHUNK_OVERHEAD};
 use crate::{MIN_DATAGRAM_SIZE, Shape};
 
 /// How many datagram counts above the minimum are compared.
@@ -45,26 +45,34 @@ impl Shape {
         frames: &[(usize, usize)],
         lane_bytes: usize,
     ) -> Result<Self, ShapeError> {
-        Contents { frames, lane_bytes, trailer_size: MAX_TRAILER_SIZE }.find_shape(max_datagram_size)
+        Contents { frames, lane_bytes, trailer_size: MAX_TRAILER_SIZE, chunk_overhead: CHUNK_OVERHEAD }
+            .find_shape(max_datagram_size)
     }
 
     /// Like [`fit_frames`](Self::fit_frames) without a lane, for a [`ClientLink`](crate::ClientLink) only.
     ///
     /// A client's handshake message is the smallest, so this shape is about 260 bytes smaller.
     pub fn fit_client_frames(max_datagram_size: usize, frames: &[(usize, usize)]) -> Result<Self, ShapeError> {
-        Contents { frames, lane_bytes: 0, trailer_size: TrailerKind::ClientHello.get_size() }
+        Contents { frames, lane_bytes: 0, trailer_size: TrailerKind::ClientHello.get_size(), chunk_overhead: 0 }
             .find_shape(max_datagram_size)
     }
 
     /// Like [`fit_frames`](Self::fit_frames), for frames that are redundant: all fit beside a part of a rekey's
     /// response, but only the first beside a whole handshake message, which may [displace](crate::FrameWriter::is_displaced_by_handshake) the last ones.
+    /// `lane_bytes` holds for objects below 16 KiB, whose chunks have shorter headers, and for one chunk more than there are
+    /// datagrams. Without that room, the chunk at which a download wraps around would delay all later ones by a tick.
     pub fn fit_displaceable_frames(
         max_datagram_size: usize,
         frames: &[(usize, usize)],
         lane_bytes: usize,
     ) -> Result<Self, ShapeError> {
-        let shape = Contents { frames, lane_bytes, trailer_size: TrailerKind::ResponsePart.get_size() }
-            .find_shape(max_datagram_size)?;
+        let shape = Contents {
+            frames,
+            lane_bytes: lane_bytes + SMALL_CHUNK_OVERHEAD,
+            trailer_size: TrailerKind::ResponsePart.get_size(),
+            chunk_overhead: SMALL_CHUNK_OVERHEAD,
+        }
+        .find_shape(max_datagram_size)?;
         let min_size = Self::fit_frames(max_datagram_size, &frames[..1], 0)?.datagram_size;
         Ok(Self { datagram_size: shape.datagram_size.max(min_size), ..shape })
     }
@@ -75,6 +83,7 @@ struct Contents<'a> {
     frames: &'a [(usize, usize)],
     lane_bytes: usize,
     trailer_size: usize,
+    chunk_overhead: usize,
 }
 
 impl Contents<'_> {
@@ -105,7 +114,7 @@ impl Contents<'_> {
         };
         // Two lower bounds on the lane that also hold for smaller frames: the room after the last frame, and all free
         // room less one chunk header per datagram.
-        let chunk_capacity = capacity - CHUNK_OVERHEAD;
+        let chunk_capacity = capacity - self.chunk_overhead;
         let tail_room =
             chunk_capacity.saturating_mul(datagram_count - 1 - last_index) + chunk_capacity.saturating_sub(used_size);
         let frames = self.frames.iter().filter(|frame| frame.1 > 0);

@@ -167,9 +167,8 @@ impl LinkProfile {
         check_range("client_lane_bytes", self.client_lane_bytes, 128..=1 << 20)?;
         check_range("prefilter_bits", self.prefilter_bits.unwrap_or(40), 16..=56)?;
         check_range("freshness_ms", self.freshness_ms, 2 * self.request_interval_ms + self.deadline_ms..=u32::MAX)?;
-        if self.slot_kind == SlotKind::Located && (self.prefilter_bits.is_none() || self.frontends_per_client != 2) {
-            let message = "located slots need prefilter_bits and frontends_per_client = 2; paired slots do not";
-            return Err(ConfigError::Invalid(message.into()));
+        if self.slot_kind == SlotKind::Located && self.prefilter_bits.is_none() {
+            return Err(ConfigError::Invalid("located slots need prefilter_bits; paired slots do not".into()));
         }
         Ok(())
     }

@@ -12,13 +12,8 @@ fn assert_fills_reserved_size<M: Message>(largest: M) {
 
 #[test]
 fn largest_messages_fill_their_reserved_size() {
-    let ticket = Ticket {
-        id: [0; 8],
-        lease_index: u32::MAX,
-        not_after: u64::MAX,
-        is_provisional: true,
-        mac: ByteArray([0; 16]),
-    };
+    let ticket =
+        Ticket { id: [0; 8], lease_index: u32::MAX, not_after: u32::MAX, is_provisional: true, mac: ByteArray([0; 8]) };
     let version = VersionId { number: u64::MAX, digest: Digest::default() };
     let request = FreshnessRequest { incarnation: u64::MAX, send_time: u64::MAX };
     assert_fills_reserved_size(RequestHeader { sequence: u32::MAX, intent: Intent::Query, ticket: Some(ticket) });
@@ -26,7 +21,7 @@ fn largest_messages_fill_their_reserved_size() {
         acknowledged_sequence: u32::MAX,
         admission: Admission::Admitted(ticket),
         directory_serial: u32::MAX,
-        versions: vec![ListedVersion { number: u64::MAX, tag: [0; 6], validity_ms: u32::MAX }; MAX_LISTED_VERSIONS],
+        versions: vec![ListedVersion::new(version, u32::MAX, &Admission::Admitted(ticket)); MAX_LISTED_VERSIONS],
     });
     assert_fills_reserved_size(SliceAssignment {
         live: vec![version; MAX_LIVE_VERSIONS],
@@ -62,18 +57,23 @@ fn lane_requests_keep_the_sizes_that_link_shapes_depend_on() {
 }
 
 #[test]
-fn fleet_client_uses_at_most_1_35_megabytes_per_hour() {
+fn fleet_client_stays_within_its_daily_bytes_in_each_layout() {
     const IPV4_UDP_HEADER_SIZE: usize = 28;
     let spec = DeploymentSpec::new(Profile::Fleet, 16_000_000).unwrap();
-    let layout = ClientLayout::new(&spec.create_link_profile()).unwrap();
-    assert_eq!([layout.request_shape.datagram_count, layout.response_shape.datagram_count], [1, 2]);
-    assert_eq!([layout.request_shape.datagram_size, layout.response_shape.datagram_size], [532, 1095]);
-    let tick_bytes: usize = [layout.request_shape, layout.response_shape]
-        .iter()
-        .map(|shape| shape.datagram_count * (shape.datagram_size + IPV4_UDP_HEADER_SIZE))
-        .sum();
-    let hourly_bytes = 4 * tick_bytes * (3_600_000 / spec.generation.request_interval_ms as usize);
-    assert!(hourly_bytes <= 1_350_000, "{hourly_bytes} bytes per hour: {layout:?}");
+    for (stripe_count, frontends_per_client, response_size, max_daily_bytes) in
+        [(1, 2, 1066, 31_500_000), (4, 2, 698, 23_000_000), (4, 1, 698, 12_000_000)]
+    {
+        let layout =
+            ClientLayout::new(&LinkProfile { stripe_count, frontends_per_client, ..spec.create_link_profile() })
+                .unwrap();
+        let shapes = [layout.request_shape, layout.response_shape];
+        assert_eq!(shapes.map(|shape| (shape.datagram_count, shape.datagram_size)), [(1, 512), (2, response_size)]);
+        let link_bytes: usize =
+            shapes.iter().map(|shape| shape.datagram_count * (shape.datagram_size + IPV4_UDP_HEADER_SIZE)).sum();
+        let tick_count = 86_400_000 / spec.generation.request_interval_ms as usize;
+        let daily_bytes = 2 * usize::from(frontends_per_client) * link_bytes * tick_count;
+        assert!(daily_bytes <= max_daily_bytes, "{daily_bytes} bytes per day: {layout:?}");
+    }
 }
 
 #[test]

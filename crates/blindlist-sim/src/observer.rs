@@ -20,7 +20,7 @@ use crate::addresses::{MISBEHAVING_ADDRESS, PUBLIC_SOCKET};
 pub(crate) struct CleartextHeader([u8; Self::SIZE]);
 
 impl CleartextHeader {
-    const SIZE: usize = 13;
+    const SIZE: usize = 9;
 
     pub fn read(datagram: &[u8]) -> Self {
         datagram.first_chunk().copied().map(Self).unwrap_or_default()
@@ -46,7 +46,7 @@ impl CleartextHeader {
     }
 
     pub fn get_counter(self) -> u64 {
-        u64::from_le_bytes(std::array::from_fn(|index| self.0[5 + index]))
+        u32::from_le_bytes(std::array::from_fn(|index| self.0[5 + index])).into()
     }
 }
 

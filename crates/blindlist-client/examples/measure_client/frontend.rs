@@ -135,7 +135,7 @@ impl MockFrontend {
         let get_number = |version: &CertifiedManifest| version.manifest.get_unverified().number;
         let find_version = |number| versions.iter().find(|version| get_number(&version.0) == number);
         let ticket =
-            Ticket { id: [0; 8], lease_index: 0, not_after: u64::MAX, is_provisional: false, mac: ByteArray([0; 16]) };
+            Ticket { id: [0; 8], lease_index: 0, not_after: u32::MAX, is_provisional: false, mac: ByteArray([0; 8]) };
         let listed = versions.iter().map(|version| {
             ListedVersion::new(version.0.manifest.get_unverified().compute_id(), 600_000, &Admission::Admitted(ticket))
         });

@@ -141,12 +141,12 @@ impl ClientNode {
 
     /// Sends the current request to the frontend with `source_index`.
     fn send_request(&mut self, now: Now, source_index: usize, keys: Option<&PreparedKeys>, output: &mut dyn Transmit) {
+        let (link, member_index) = (&mut self.links[source_index % 2], source_index / 2);
         let lane_bytes = match self.mode {
             Mode::Joining { .. } | Mode::Retrying { .. } => ClientLayout::JOIN_LANE_BYTES,
-            Mode::Querying => self.profile_trust.link_profile().client_lane_bytes as usize,
+            Mode::Querying => link.get_lane_size(member_index, &self.slots.layout),
             Mode::Releasing | Mode::Refused => 0,
         };
-        let (link, member_index) = (&mut self.links[source_index % 2], source_index / 2);
         let (operator, is_authenticated) = (link.operator, link.update_authentication(now, member_index));
         let keys = keys.filter(|_| is_authenticated && link.has_slots(now, member_index));
         let [own, other] = self

@@ -14,7 +14,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use blindlist_link::{ClientLink, FrameWriter, Frames, Shape};
-use blindlist_protocol::messages::client::{Admission, Intent, RequestHeader, ResponseStatus, TagKey, Ticket};
+use blindlist_protocol::messages::client::{
+    Admission, ClientLayout, Intent, RequestHeader, ResponseStatus, TagKey, Ticket,
+};
 use blindlist_protocol::messages::keys::KeyAnnouncement;
 use blindlist_protocol::messages::{Message, is_sequence_after};
 use blindlist_protocol::{Digest, Directory, DirectoryGroup, NodeId, Operator, Role, Trust};
@@ -190,6 +192,12 @@ impl OperatorLink {
         self.members[..member_index].iter().any(|member| member.status.is_some())
     }
 
+    /// Returns the lane's room in the next response of `member_index`, if its status stays as long.
+    pub fn get_lane_size(&self, member_index: usize, layout: &ClientLayout) -> usize {
+        let member = &self.members[member_index];
+        layout.get_lane_size(member.status.as_ref(), member.key_announcement.map(|(announcement, _)| announcement))
+    }
+
     /// Returns the serial of a newer directory that a member offers.
     pub fn find_newer_directory(&self) -> Option<u32> {
         self.iter_statuses()
@@ -264,7 +272,7 @@ impl OperatorLink {
         }
         !self.trust.link_profile().has_long_tick()
             || self.get_serving_mask() != 0
-            || self.ticket.is_some_and(|(ticket, _)| now.unix_seconds <= ticket.not_after)
+            || self.ticket.is_some_and(|(ticket, _)| now.unix_seconds <= ticket.not_after.into())
             || self.members[..member_index].iter().all(|member| !member.has_sent_frames)
     }
 

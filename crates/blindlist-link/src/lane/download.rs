@@ -329,8 +329,8 @@ mod tests {
     const STREAM_SIZE: u64 = 4 << 30;
 
     fn send_chunk(download: &mut Download, source_index: usize, offset: u64) {
-        let mut body = [1; ChunkHeader::SIZE + 100];
-        let variant = Variant { checksum_prefix: [0; 4], stream_size: STREAM_SIZE };
+        let mut body = [1; ChunkHeader::get_size(STREAM_SIZE) + 100];
+        let variant = Variant { checksum_prefix: [0; 2], stream_size: STREAM_SIZE };
         ChunkHeader { name_tag: download.name_tag, variant, offset }.encode(&mut body);
         download.handle_chunk(source_index, &body);
     }

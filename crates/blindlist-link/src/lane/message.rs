@@ -6,7 +6,7 @@
 //! | Frame | Body |
 //! |---|---|
 //! | Request | Name length (1), name (up to 96), 2 to 8 ranges of offset (5) and length (3); unused ranges are zero |
-//! | Chunk | First 4 bytes of the name's BLAKE3 hash, first 4 bytes of the checksum, stream size (5), offset (5), data |
+//! | Chunk | First 4 bytes of the name's BLAKE3 hash, first 2 bytes of the checksum, stream size (a varint of 1 to 6 bytes), offset (as many bytes), data |
 //!
 //! Offsets wrap around at the stream size, so a small object arrives in one round trip from any source.
 
@@ -16,8 +16,10 @@ use crate::frame::FRAME_HEADER_SIZE;
 
 /// The size of the longest object name.
 pub const MAX_NAME_SIZE: usize = 96;
-/// Bytes of a chunk frame that are not stream data.
-pub(crate) const CHUNK_OVERHEAD: usize = FRAME_HEADER_SIZE + ChunkHeader::SIZE;
+/// The most bytes of a chunk frame that are not stream data.
+pub(crate) const CHUNK_OVERHEAD: usize = FRAME_HEADER_SIZE + ChunkHeader::get_size(MAX_STREAM_SIZE);
+/// The same for a stream below 16 KiB.
+pub(crate) const SMALL_CHUNK_OVERHEAD: usize = FRAME_HEADER_SIZE + ChunkHeader::get_size((16 << 10) - 1);
 /// Offsets and sizes have 40 bits.
 pub(super) const MAX_STREAM_SIZE: u64 = (1 << 40) - 1;
 const OFFSET_SIZE: usize = 5;
@@ -45,6 +47,10 @@ pub(super) const fn get_request_size(name_size: usize, range_count: usize) -> us
 /// Returns the tag by which a chunk names its object.
 pub(super) fn compute_name_tag(name: &[u8]) -> [u8; 4] {
     *blake3::hash(name).as_bytes().first_chunk().expect("a hash has 32 bytes")
+}
+
+const fn get_varint_size(value: u64) -> usize {
+    (value | 1).ilog2() as usize / 7 + 1
 }
 
 fn write_integer(destination: &mut [u8], value: u64) {
@@ -80,10 +86,10 @@ pub(super) fn decode_request(body: &[u8]) -> Option<(&[u8], impl Iterator<Item =
     Some((name, ranges.filter(|range| !range.is_empty())))
 }
 
-/// Distinguishes different contents under one name before the download is complete.
+/// Distinguishes different contents under one name before the download is complete. The checksum catches the rest.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) struct Variant {
-    pub checksum_prefix: [u8; 4],
+    pub checksum_prefix: [u8; 2],
     pub stream_size: u64,
 }
 
@@ -94,15 +100,19 @@ pub(super) struct ChunkHeader {
 }
 
 impl ChunkHeader {
-    pub(super) const SIZE: usize = 8 + 2 * OFFSET_SIZE;
+    /// Returns the size of the header in each chunk of a stream of `stream_size` bytes.
+    pub(super) const fn get_size(stream_size: u64) -> usize {
+        6 + 2 * get_varint_size(stream_size)
+    }
 
     /// Writes the header to the start of `body` and returns the rest.
     pub(super) fn encode<'a>(&self, body: &'a mut [u8]) -> &'a mut [u8] {
-        let (header, data) = body.split_at_mut(Self::SIZE);
+        let (header, data) = body.split_at_mut(Self::get_size(self.variant.stream_size));
         header[..4].copy_from_slice(&self.name_tag);
-        header[4..8].copy_from_slice(&self.variant.checksum_prefix);
-        write_integer(&mut header[8..8 + OFFSET_SIZE], self.variant.stream_size);
-        write_integer(&mut header[8 + OFFSET_SIZE..], self.offset);
+        header[4..6].copy_from_slice(&self.variant.checksum_prefix);
+        let (stream_size, offset) = header[6..].split_at_mut(get_varint_size(self.variant.stream_size));
+        postcard::to_slice(&self.variant.stream_size, stream_size).expect("the field has the size of the varint");
+        write_integer(offset, self.offset);
         data
     }
 
@@ -110,9 +120,9 @@ impl ChunkHeader {
     pub(super) fn decode(body: &[u8]) -> Option<(Self, &[u8])> {
         let (&name_tag, rest) = body.split_first_chunk()?;
         let (&checksum_prefix, rest) = rest.split_first_chunk()?;
-        let (stream_size, rest) = rest.split_first_chunk::<OFFSET_SIZE>()?;
-        let (offset, data) = rest.split_first_chunk::<OFFSET_SIZE>()?;
-        let (stream_size, offset) = (read_integer(stream_size), read_integer(offset));
+        let (stream_size, rest) = postcard::take_from_bytes(rest).ok().filter(|&(size, _)| size <= MAX_STREAM_SIZE)?;
+        let (offset, data) = rest.split_at_checked(get_varint_size(stream_size))?;
+        let offset = read_integer(offset);
         let header = Self { name_tag, variant: Variant { checksum_prefix, stream_size }, offset };
         (!data.is_empty() && offset + data.len() as u64 <= stream_size).then_some((header, data))
     }

@@ -10,7 +10,7 @@ mod ranges;
 mod sender;
 
 pub use download::Download;
-pub(crate) use message::CHUNK_OVERHEAD;
+pub(crate) use message::{CHUNK_OVERHEAD, SMALL_CHUNK_OVERHEAD};
 pub use message::{MAX_NAME_SIZE, get_lane_request_size, get_min_lane_request_size};
 pub use object::{ChecksumError, Object, UnverifiedObject};
 pub use sender::LaneSender;

@@ -5,9 +5,9 @@ use std::ops::Range;
 use smallvec::SmallVec;
 
 use super::Object;
-use super::message::{CHUNK_OVERHEAD, ChunkHeader, Variant, compute_name_tag, decode_request};
+use super::message::{ChunkHeader, Variant, compute_name_tag, decode_request};
 use super::object::{CHECKSUM_SIZE, compute_checksum};
-use crate::{FRAME_LANE_CHUNK, FrameWriter};
+use crate::{FRAME_HEADER_SIZE, FRAME_LANE_CHUNK, FrameWriter};
 
 const MAX_OBJECT_COUNT: usize = 16;
 const MAX_QUEUED_RANGES: usize = 32;
@@ -88,11 +88,11 @@ impl Transfer {
         let bytes = object.get_bytes();
         let checksum = compute_checksum(&self.name, object.get_digest());
         let stream_size = (bytes.len() + CHECKSUM_SIZE) as u64;
-        let variant = Variant { checksum_prefix: [checksum[0], checksum[1], checksum[2], checksum[3]], stream_size };
-        let name_tag = compute_name_tag(&self.name);
+        let variant = Variant { checksum_prefix: [checksum[0], checksum[1]], stream_size };
+        let (name_tag, header_size) = (compute_name_tag(&self.name), ChunkHeader::get_size(stream_size));
         while *datagram_index < writer.get_shape().datagram_count {
             let Some(QueuedRange { range, .. }) = self.ranges.first_mut() else { return };
-            let room = writer.get_free_size(*datagram_index).saturating_sub(CHUNK_OVERHEAD) as u64;
+            let room = writer.get_free_size(*datagram_index).saturating_sub(FRAME_HEADER_SIZE + header_size) as u64;
             if room == 0 {
                 *datagram_index += 1;
                 continue;
@@ -101,7 +101,7 @@ impl Transfer {
             range.end = range.end.min(range.start + stream_size);
             let offset = range.start % stream_size;
             let size = room.min(range.end - range.start).min(stream_size - offset);
-            let body = writer.push_into(*datagram_index, FRAME_LANE_CHUNK, ChunkHeader::SIZE + size as usize);
+            let body = writer.push_into(*datagram_index, FRAME_LANE_CHUNK, header_size + size as usize);
             copy_stream(ChunkHeader { name_tag, variant, offset }.encode(body), offset as usize, bytes, &checksum);
             range.start += size;
             if range.is_empty() {

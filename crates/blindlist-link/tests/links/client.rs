@@ -347,15 +347,15 @@ fn independent_noise_client_interoperates() {
     let mut noise = builder.prologue(&prologue).unwrap().build_initiator().unwrap();
     let mut buffer = [0; 400];
     let size = noise.write_message(&ROUTE.to_le_bytes(), &mut buffer).unwrap();
-    let mut hello = [&[0b0010_1100][..], &[0; 400], &buffer[..size]].concat();
+    let mut hello = [&[0b0100_1100][..], &[0; 400], &buffer[..size]].concat();
     listener.handle_datagram(now, get_address(1), &mut hello);
     let (_, reply) = capture_datagrams(|output| listener.send_handshake_replies(now, output)).remove(0);
-    assert_eq!(noise.read_message(&reply[13 + 16 + 12..], &mut buffer), Ok(213));
+    assert_eq!(noise.read_message(&reply[9 + 16 + 12..], &mut buffer), Ok(213));
     assert_eq!(noise.get_remote_static().unwrap(), blindlist_link::derive_public_key(&[LISTENER_ID as u8; 32]));
 
     let mut cipher = DefaultResolver.resolve_cipher(&CipherChoice::AESGCM).unwrap();
     cipher.set(&noise.dangerously_get_raw_split().0);
-    let header = [&[0b0010_0001][..], &buffer[..4], &5_u64.to_le_bytes()].concat();
+    let header = [&[0b0100_0001][..], &buffer[..4], &5_u32.to_le_bytes()].concat();
     let size = cipher.encrypt(5, &header, &[FRAME_DATA, 2, 0, 7, 8, 0, 0], &mut buffer);
     let mut datagram = [&header, &buffer[..size]].concat();
     let (_, frames) = listener.handle_datagram(now, get_address(1), &mut datagram).unwrap();

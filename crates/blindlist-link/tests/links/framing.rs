@@ -66,7 +66,7 @@ fn fitted_shape_holds_any_smaller_frames_and_the_lane() {
 #[test]
 fn impossible_shapes_are_errors() {
     assert_eq!(Shape::fit_frames(100, &[], 0), Err(ShapeError::DatagramSize(100)));
-    let expected = ShapeError::FrameSize { body_size: 1_200, max_body_size: 1_168 };
+    let expected = ShapeError::FrameSize { body_size: 1_200, max_body_size: 1_172 };
     assert_eq!(Shape::fit_frames(1_200, &[(1_200, 1)], 0), Err(expected));
     assert_eq!(Shape::fit_frames(1_200, &[(1_000, usize::MAX)], 0), Err(ShapeError::DatagramCount));
     assert_eq!(Shape::fit_frames(1_200, &[], usize::MAX), Err(ShapeError::DatagramCount));

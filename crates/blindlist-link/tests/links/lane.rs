@@ -11,7 +11,8 @@ use crate::support::*;
 
 const NAME: &[u8] = b"snapshot/7";
 const MAX_SIZE: usize = 1 << 26;
-const CHUNK_HEADER_SIZE: usize = 18;
+/// In a stream of 16 KiB to 2 MiB.
+const CHUNK_HEADER_SIZE: usize = 12;
 
 fn create_object(seed: u64, size: usize) -> Object {
     Object::new(Arc::new(generate_bytes(&mut SeededRandom::new(seed), size)))

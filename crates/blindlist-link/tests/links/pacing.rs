@@ -45,8 +45,8 @@ impl Transmit for Recorder {
 fn write_batch(pacer: &mut ClientPacer, routes: impl Iterator<Item = u32>, batch_time: Time) {
     for route in routes {
         let datagrams = pacer.allocate_datagrams(0, ([192, 0, 2, 1], 1).into(), MIN_DATAGRAM_SIZE, 2);
-        // The flags of an unsealed datagram of format 1.
-        datagrams[0] = 1 << 5;
+        // The flags of an unsealed datagram of format 2.
+        datagrams[0] = 2 << 5;
         datagrams[1..5].copy_from_slice(&route.to_le_bytes());
     }
     pacer.schedule_batch(batch_time);

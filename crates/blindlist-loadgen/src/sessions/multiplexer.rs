@@ -192,7 +192,7 @@ mod tests {
             let now = Now { time, unix_seconds: 0 };
             for route in [9u32, 50].into_iter().filter(|_| time == Time(1000)) {
                 // A header of format version 1 with the route as its connection ID.
-                let mut datagram = [&[1 << 5][..], &route.to_le_bytes(), &[0; 64]].concat();
+                let mut datagram = [&[2 << 5][..], &route.to_le_bytes(), &[0; 64]].concat();
                 multiplexer.handle_datagram(now, 0, ([127, 0, 0, 1], 1).into(), &mut datagram);
             }
             recorder.0 = time;

@@ -13,12 +13,13 @@
 //! bytes beside "full". No third party knows it, so another manifest matches with probability 2^-48 and cannot be
 //! searched for. A validity counts only for the manifest that matches.
 
-use blindlist_link::Shape;
+use blindlist_link::{FRAME_HEADER_SIZE, Shape};
 use serde::{Deserialize, Serialize};
 use zerocopy::little_endian::{U16, U32, U64};
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned};
 
 use super::fragments::FragmentLayout;
+use super::keys::KeyAnnouncement;
 use super::{Message, ObjectName};
 use crate::{ByteArray, CLIENT_DATAGRAM_SIZE, ConfigError, Digest, LinkProfile, SlotFormat, SlotKind, VersionId};
 
@@ -28,13 +29,15 @@ pub struct Ticket {
     /// Random. It stays the same when the ticket is renewed.
     pub id: [u8; 8],
     /// The lease's index within its group.
+    #[serde(with = "postcard::fixint::le")]
     pub lease_index: u32,
     /// The last Unix second at which the ticket is valid.
-    pub not_after: u64,
+    #[serde(with = "postcard::fixint::le")]
+    pub not_after: u32,
     /// Whether the lease was granted just after a restart, and so yields to the tickets from before it.
     pub is_provisional: bool,
-    /// Covers the other fields and the group.
-    pub mac: ByteArray<16>,
+    /// Covers the other fields and the group. Each guess costs a request, so 64 bits suffice.
+    pub mac: ByteArray<8>,
 }
 
 /// What a client wants from a frontend.
@@ -52,6 +55,7 @@ pub enum Intent {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RequestHeader {
     /// Counts the client's requests.
+    #[serde(with = "postcard::fixint::le")]
     pub sequence: u32,
     /// What the client wants.
     pub intent: Intent,
@@ -61,7 +65,7 @@ pub struct RequestHeader {
 
 impl Message for RequestHeader {
     const KIND: u8 = 16;
-    const MAX_SIZE: usize = 47;
+    const MAX_SIZE: usize = 31;
 }
 
 /// The start of a slot frame. The slot's keys follow.
@@ -130,9 +134,13 @@ pub struct ListedVersion {
 }
 
 impl ListedVersion {
+    /// The longest validity that a status has room for, about three days. Every status renews it.
+    pub const MAX_VALIDITY_MS: u32 = (1 << 28) - 1;
+
     /// Lists `version` in a status with `admission`.
     pub fn new(version: VersionId, validity_ms: u32, admission: &Admission) -> Self {
-        Self { number: version.number, tag: compute_version_tag(&admission.get_tag_key(), version), validity_ms }
+        let tag = compute_version_tag(&admission.get_tag_key(), version);
+        Self { number: version.number, tag, validity_ms: validity_ms.min(Self::MAX_VALIDITY_MS) }
     }
 }
 
@@ -140,6 +148,7 @@ impl ListedVersion {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ResponseStatus {
     /// The sequence number of the newest request that the frontend has received.
+    #[serde(with = "postcard::fixint::le")]
     pub acknowledged_sequence: u32,
     /// The state of the lease after that request.
     pub admission: Admission,
@@ -151,11 +160,14 @@ pub struct ResponseStatus {
 
 impl Message for ResponseStatus {
     const KIND: u8 = 18;
-    const MAX_SIZE: usize = 115;
+    const MAX_SIZE: usize = 96;
 }
 
 /// The size and count of the status in a response.
 const STATUS_FRAME: (usize, usize) = (ResponseStatus::MAX_SIZE, 1);
+/// The size of a status that lists three versions with numbers below 2^21. With located slots, `client_lane_bytes` is the
+/// room beside this one.
+const USUAL_STATUS_SIZE: usize = 68;
 
 /// The sizes on a client link, which follow from the link profile alone.
 #[derive(Clone, Copy, Debug)]
@@ -170,6 +182,7 @@ pub struct ClientLayout {
     pub response_shape: Shape,
     /// What a frontend sends in reply to a request that joins or is refused.
     pub status_shape: Shape,
+    client_lane_bytes: usize,
 }
 
 impl ClientLayout {
@@ -198,7 +211,17 @@ impl ClientLayout {
             response_shape,
             status_shape: Shape::fit_frames(CLIENT_DATAGRAM_SIZE, &[STATUS_FRAME], Self::JOIN_LANE_BYTES)
                 .map_err(ConfigError::from_cause)?,
+            client_lane_bytes: link_profile.client_lane_bytes as usize,
         })
+    }
+
+    /// Returns the bytes to ask of a lane beside `status` and `announcement`. More would arrive a tick late.
+    pub fn get_lane_size(&self, status: Option<&ResponseStatus>, announcement: Option<KeyAnnouncement>) -> usize {
+        let Some(status) = status.filter(|_| self.slot.kind == SlotKind::Located) else {
+            return self.client_lane_bytes;
+        };
+        let used_size = status.get_size() + announcement.map_or(0, |frame| FRAME_HEADER_SIZE + frame.get_size());
+        self.client_lane_bytes + USUAL_STATUS_SIZE - used_size.clamp(USUAL_STATUS_SIZE, ResponseStatus::MAX_SIZE)
     }
 }
 
@@ -215,6 +238,7 @@ fn choose_fragment_layout(
     };
     if slot.kind == SlotKind::Located {
         let layout = FragmentLayout::new_coded(share_size);
+        let lane_bytes = lane_bytes - (ResponseStatus::MAX_SIZE - USUAL_STATUS_SIZE);
         let shape = Shape::fit_displaceable_frames(CLIENT_DATAGRAM_SIZE, &list_frames(&layout), lane_bytes);
         return Ok((layout, shape.map_err(ConfigError::from_cause)?));
     }

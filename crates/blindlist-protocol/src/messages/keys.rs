@@ -26,9 +26,9 @@ impl Message for KeyAnnouncement {
 }
 
 impl KeyAnnouncement {
-    /// Appends the frame within the room that is reserved for `status`. It fits while version numbers are below 2^35.
+    /// Appends the frame within the room that is reserved for `status`. Only three versions with numbers from 2^56 on leave none.
     pub fn write_after_status(&self, writer: &mut FrameWriter<'_>, status: &ResponseStatus) {
-        if status.get_size() + FRAME_HEADER_SIZE + Self::MAX_SIZE <= ResponseStatus::MAX_SIZE {
+        if status.get_size() + FRAME_HEADER_SIZE + self.get_size() <= ResponseStatus::MAX_SIZE {
             self.write_frame(writer);
         }
     }

@@ -163,7 +163,7 @@ impl LeaseTable {
         let ticket = Ticket {
             id: holder.ticket_id,
             lease_index,
-            not_after: now.unix_seconds.saturating_add(self.ticket_lifetime.as_secs()),
+            not_after: now.unix_seconds.saturating_add(self.ticket_lifetime.as_secs()).try_into().unwrap_or(u32::MAX),
             is_provisional: now.time < self.grace_end && holder.priority < LeasePriority::Confirmed,
             mac: ByteArray::default(),
         };
@@ -176,7 +176,7 @@ impl LeaseTable {
     }
 
     fn is_valid(&self, now: Now, ticket: &Ticket) -> bool {
-        now.unix_seconds <= ticket.not_after && bool::from(self.compute_mac(ticket).0.ct_eq(&ticket.mac.0))
+        now.unix_seconds <= ticket.not_after.into() && bool::from(self.compute_mac(ticket).0.ct_eq(&ticket.mac.0))
     }
 
     /// Returns whether `ticket` is valid and names a lease that it may take.
@@ -214,7 +214,7 @@ impl LeaseTable {
         Some(lease_index)
     }
 
-    fn compute_mac(&self, ticket: &Ticket) -> ByteArray<16> {
+    fn compute_mac(&self, ticket: &Ticket) -> ByteArray<8> {
         let fields = (ticket.id, ticket.lease_index, ticket.not_after, ticket.is_provisional);
         let hash = blake3::keyed_hash(&self.mac_key, encode_into(&fields, &mut [0; 32]));
         ByteArray(std::array::from_fn(|index| hash.as_bytes()[index]))

@@ -54,8 +54,8 @@ impl Node for MarkingFrontend {
             self.version_numbers.insert(number);
             let ends = ranges.chunks(8).map(|range| read_integer(&range[..5]) + read_integer(&range[5..]));
             self.requests.push((source, ends.max().unwrap()));
-            let (name_hash, stream_size) = (blake3::hash(name), get_marker(source).to_le_bytes());
-            let chunk = [&name_hash.as_bytes()[..4], &[0; 4], &stream_size[..5], &[0; 5], &[0]].concat();
+            let (name_hash, stream_size) = (blake3::hash(name), blindlist_protocol::encode(&get_marker(source)));
+            let chunk = [&name_hash.as_bytes()[..4], &[0; 2], &stream_size, &vec![0; stream_size.len() + 1]].concat();
             self.unsent_chunks.extend(self.is_marking.then_some((session, chunk)));
         }
     }

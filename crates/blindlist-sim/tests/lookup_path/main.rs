@@ -27,6 +27,7 @@ mod scripted_client;
 mod store;
 mod suspected;
 mod updates;
+mod waits;
 
 use std::net::SocketAddr;
 use std::sync::Arc;

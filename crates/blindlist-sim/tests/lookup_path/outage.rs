@@ -38,8 +38,7 @@ impl Node for HelloFlood {
 fn start_hello_flood(cluster: &mut Cluster, frontend_index: usize) {
     const SHAPE: Shape = Shape { datagram_size: MIN_DATAGRAM_SIZE, datagram_count: 1 };
     let trust = Arc::new(Trust::new(&cluster.deployment.trust).unwrap());
-    let address =
-        cluster.deployment.topologies[0].cells[0].groups[frontend_index / 2].members[frontend_index % 2].public;
+    let address = cluster.deployment.topologies[0].cells[0].iter_frontends().nth(frontend_index).unwrap().1.public;
     let frontend = NodeId::new(Operator::A, Role::Frontend, frontend_index).into();
     let host = cluster.world.add_host(&[([203, 0, 113, 1], 1 + frontend_index as u16).into()], move |context| {
         let link = ClientLink::new(address, frontend, SHAPE, 0, trust.get_prologue(), trust.clone());

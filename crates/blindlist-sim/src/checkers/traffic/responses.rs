@@ -336,13 +336,13 @@ mod tests {
         let ticket = Ticket {
             id: [lease_index; 8],
             lease_index: lease_index.into(),
-            not_after: u64::MAX,
+            not_after: u32::MAX,
             is_provisional: false,
             mac: ByteArray::default(),
         };
         let request = PublicRequest {
             source,
-            header: CleartextHeader::read(&[1, connection_id, 0, 0, 0, counter, 0, 0, 0, 0, 0, 0, 0]),
+            header: CleartextHeader::read(&[1, connection_id, 0, 0, 0, counter, 0, 0, 0]),
             request_header: Some(RequestHeader {
                 sequence: counter.into(),
                 intent: Intent::Query,
