@@ -4,7 +4,7 @@ use blindlist_runtime::Random;
 use blindlist_table::{CELLS_PER_ROW, Geometry, SUBTABLE_COUNT, get_candidate_rows};
 
 /// At least the bytes of a hash that the widest prefilter uses.
-const PREFIX_SIZE: usize = 8;
+pub(crate) const PREFIX_SIZE: usize = 8;
 
 pub(crate) struct CollisionFinder {
     pub geometry: Geometry,

@@ -102,10 +102,16 @@ impl CheckQueue {
         }
     }
 
-    /// Restarts the checks that wait for chunks of `version`, which the links have left, unless they have a whole record.
+    /// Restarts the checks that wait for chunks of `version`, which the links have left.
+    ///
+    /// One that has a whole record, and too little time to collect all of them again, ends with the records that it has.
     pub(super) fn abandon_details(&mut self, now: Time, waiters: Vec<Waiter>, version: FreshVersion) {
         for waiter in waiters {
-            if is_waiting(&self.checks, &waiter) && !self.answer_with_whole_records(now, waiter.check_serial, version) {
+            let check = self.checks.get(&waiter.check_serial).filter(|check| check.attempt == waiter.attempt);
+            let Some(check) = check else { continue };
+            if self.slot_rate.can_collect_twice(check.findings.list_threat_indices().len(), check.deadline - now)
+                || !self.answer_with_whole_records(now, waiter.check_serial, version)
+            {
                 self.unplanned.push(waiter);
             }
         }

@@ -141,7 +141,8 @@ impl CheckQueue {
         let repeats_detail = self.slot_rate.stripe_count > 1 && check.is_decided();
         if let Some(targets) = &mut targets {
             // The slots for which the client is sure to keep a version suffice for one long record.
-            let capacity = if repeats_detail && check.has_long_detail { 1 } else { self.capacity };
+            let is_short_of_time = !self.slot_rate.can_collect_twice(targets.len(), check.deadline - now);
+            let capacity = if repeats_detail && check.has_long_detail && is_short_of_time { 1 } else { self.capacity };
             check.defer_excess_targets(targets, capacity);
         }
         if targets.take_if(|targets| targets.is_empty() && !check.findings.lacks_details()).is_some()

@@ -30,4 +30,9 @@ impl SlotRate {
         let request_count = duration.saturating_sub(self.deadline).as_nanos() / self.request_interval.as_nanos();
         (request_count.min(1 << 17) as usize).saturating_mul(self.slots_per_request)
     }
+
+    /// Returns whether `duration` suffices to collect `record_count` long records, and again after a new version.
+    pub fn can_collect_twice(self, record_count: usize, duration: Duration) -> bool {
+        self.count_slots(duration) >= 2 * record_count * usize::from(self.stripe_count)
+    }
 }

@@ -1,25 +1,45 @@
 //! Liveness: no refusal while the faults are tolerated, and recovery without a person after all others.
 
-use blindlist_client::Refusal;
+use blindlist_client::{CheckUpdate, Refusal};
 use blindlist_protocol::Role;
 use blindlist_runtime::Time;
 use blindlist_runtime::simulation::HostId;
+use blindlist_url::hash_expression;
 
 use crate::Cluster;
-use crate::workload::PendingCheck;
+use crate::collisions::PREFIX_SIZE;
+use crate::ledger::Ledger;
+use crate::workload::{PendingCheck, list_url_expressions};
 
 /// Fails if `check` was submitted at or after `strict_since`, from when no refusal is expected.
+///
+/// Only a striped detail may time out, and only beside a false match, whose lookups every new version repeats.
 pub(crate) fn check_no_refusal(
     cluster: &Cluster,
+    ledger: &Ledger,
     strict_since: Option<Time>,
     check: &PendingCheck,
     reason: Refusal,
 ) -> Result<(), String> {
-    if strict_since.is_some_and(|start| check.submit_time >= start) {
+    let may_time_out = || {
+        cluster.link_profile().stripe_count > 1
+            && check.provisional_updates.iter().any(|event| matches!(event.update, CheckUpdate::FirstMatch { .. }))
+            && has_false_match(ledger, check)
+    };
+    if strict_since.is_some_and(|start| check.submit_time >= start) && !(reason == Refusal::Timeout && may_time_out()) {
         let age = cluster.get_time() - check.submit_time;
         return Err(format!("{} refused {} after {age:?}: {reason}", cluster.get_name(check.client), check.url));
     }
     Ok(())
+}
+
+/// Returns whether a version since that of the client has another record with the prefix of an expression of `check`.
+fn has_false_match(ledger: &Ledger, check: &PendingCheck) -> bool {
+    let hashes = Vec::from_iter(list_url_expressions(&check.url).iter().map(|expression| hash_expression(expression)));
+    let lists = ledger.iter_numbers(check.version_number.unwrap_or(0)..).filter_map(|number| ledger.get_list(number));
+    lists
+        .flat_map(|list| list.keys())
+        .any(|listed| hashes.iter().any(|hash| hash != listed && hash[..PREFIX_SIZE] == listed[..PREFIX_SIZE]))
 }
 
 /// Returns the real and dummy slots of the running clients that were not verified within the deadline.

@@ -169,7 +169,7 @@ impl Simulation {
                 self.statistics.add_count(&format!("refusals {}", reason.code()), 1);
                 return self.require_promise(
                     Promise::Liveness,
-                    checkers::check_no_refusal(&self.cluster, self.strict_since, check, *reason),
+                    checkers::check_no_refusal(&self.cluster, &self.ledger, self.strict_since, check, *reason),
                 );
             }
         };

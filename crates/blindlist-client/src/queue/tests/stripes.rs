@@ -234,3 +234,25 @@ fn random_checks_losses_cancellations_and_versions_give_whole_records_of_one_ver
     }
     assert!(answer_count > 1000, "answer_count={answer_count}");
 }
+
+#[test]
+fn new_version_ends_a_check_with_its_first_record_only_if_the_others_would_time_out() {
+    for (slots_per_request, expected_version, match_count) in [(1, 1, 1), (4, 2, 2)] {
+        let mut fixture = StripedFixture::new(&EXPRESSIONS.map(|expression| (expression, 200)), 0);
+        fixture.fixture.queue.slot_rate.slots_per_request = slots_per_request;
+        fixture.submit(0, 0, URL);
+        let run_slots = |fixture: &mut StripedFixture, count| {
+            for _ in 0..count {
+                let (now, slot) = (fixture.fixture.now, fixture.send_slot());
+                fixture.receive_slot(slot, false);
+                fixture.fixture.now = now + TICK / slots_per_request as u32;
+            }
+        };
+        run_slots(&mut fixture, 6);
+        fixture.set_version(2);
+        run_slots(&mut fixture, 12);
+        let (_, result) = fixture.fixture.take_results().pop().unwrap();
+        let detail = create_detail(expected_version, 200);
+        assert_eq!(list_details(&result), (expected_version, vec![&*detail; match_count]));
+    }
+}
