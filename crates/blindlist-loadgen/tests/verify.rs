@@ -3,7 +3,7 @@
 use std::fs;
 
 use blindlist_loadgen::workload::Workload;
-use blindlist_loadgen::{ExportFunction, VerifyOptions, Violation, verify_history};
+use blindlist_loadgen::{ExportFunction, Verification, VerifyOptions, Violation, verify_history};
 use blindlist_protocol::Operator;
 use blindlist_table::{Record, ThreatType};
 use blindlist_url::hash_expression;
@@ -75,15 +75,41 @@ fn find_violations(
     is_partial: bool,
     export: Option<&ExportFunction>,
 ) -> Vec<Violation> {
+    verify_with_detail("path", history, options, is_partial, export).violations.into_keys().collect()
+}
+
+/// The entry `bad.example/a` gets `detail`.
+fn verify_with_detail(
+    detail: &str,
+    history: &[Value],
+    options: &VerifyOptions,
+    is_partial: bool,
+    export: Option<&ExportFunction>,
+) -> Verification {
+    let replace_detail = |text: &str| text.replace(r#""path""#, &format!("{detail:?}"));
     let directory = tempfile::tempdir().unwrap();
     fs::create_dir(directory.path().join("updates")).unwrap();
-    FILES.iter().for_each(|(name, text)| fs::write(directory.path().join(name), text).unwrap());
+    FILES.iter().for_each(|(name, text)| fs::write(directory.path().join(name), replace_detail(text)).unwrap());
     let paths = ["first", "second"].map(|name| directory.path().join(name));
     for (path, events) in paths.iter().zip([&history[..2], &history[2..]]) {
-        fs::write(path, events.iter().map(|event| format!("{event}\n")).collect::<String>()).unwrap();
+        fs::write(path, events.iter().map(|event| replace_detail(&format!("{event}\n"))).collect::<String>()).unwrap();
     }
     let workload = Workload::read(directory.path()).unwrap();
-    verify_history(&workload, &paths, options, is_partial, export).unwrap().violations.into_keys().collect()
+    verify_history(&workload, &paths, options, is_partial, export).unwrap()
+}
+
+#[test]
+fn only_a_striped_answer_with_a_long_detail_may_lack_its_least_specific_match() {
+    for (stripe_count, detail_size, removed_index, is_correct) in
+        [(4, 51, 1, true), (4, 51, 0, false), (4, 50, 1, false), (1, 51, 1, false)]
+    {
+        let (mut history, options) =
+            (create_history(), VerifyOptions { stripes: Some(stripe_count), ..Default::default() });
+        history[1]["matches"].as_array_mut().unwrap().remove(removed_index);
+        let verification = verify_with_detail(&"x".repeat(detail_size), &history, &options, false, None);
+        let counts = [verification.shortened_answers, verification.get_count(Violation::WrongAnswer)];
+        assert_eq!(counts, [is_correct, !is_correct].map(u64::from), "{stripe_count} {detail_size} {removed_index}");
+    }
 }
 
 #[test]

@@ -60,6 +60,11 @@ impl Profile {
         }
     }
 
+    /// Returns the stripes of a new deployment. `docs/scaling.md` compares the layouts.
+    pub fn get_default_stripe_count(self) -> u8 {
+        if self == Self::Fleet { MAX_STRIPE_COUNT } else { 1 }
+    }
+
     /// Returns the total slots per tick that give each of `client_count` clients as many as in the default load.
     pub fn get_default_slot_count(self, client_count: u32) -> u32 {
         let DefaultLoad { client_count: default_client_count, slots_per_tick: default_slot_count, .. } =
@@ -175,7 +180,7 @@ impl DeploymentSpec {
                 Profile::Fleet => 3000,
             },
             frontends_per_client: 2,
-            // The most that keeps a client within 1.35 MB an hour.
+            // The lanes then carry a version with 300 additions in four ticks.
             client_lane_bytes: if is_fleet { 224 } else { 2000 },
             prefilter_bits: is_fleet.then_some(DEFAULT_PREFILTER_BITS),
             freshness_ms: 600_000,

@@ -61,7 +61,7 @@ pub use proof::{VerifiedRow, VerifiedRows, VerifyError, verify_answer, verify_ro
 pub use record::{Change, MAX_DETAIL_SIZE, RECORD_SIZE, Record, RecordError, RecordKind, ThreatType};
 #[cfg(feature = "builder")]
 pub use snapshot::get_max_snapshot_size;
-pub use stripe::{BOTH_STRIPE_COUNTS, MAX_STRIPE_COUNT, PartialRecord, Stripe};
+pub use stripe::{BOTH_STRIPE_COUNTS, CHUNK_SIZE, MAX_STRIPE_COUNT, PartialRecord, Stripe};
 #[cfg(feature = "builder")]
 pub use table::{Table, TableError};
 #[cfg(feature = "builder")]

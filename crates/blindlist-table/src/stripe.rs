@@ -20,7 +20,8 @@ use crate::record::{MAX_DETAIL_SIZE, RECORD_HEADER_SIZE, RECORD_SIZE, Record, Re
 pub const MAX_STRIPE_COUNT: u8 = 4;
 /// The `stripe_count` of a table whose slots read the four stripes or whole records, while the link profile changes.
 pub const BOTH_STRIPE_COUNTS: u8 = MAX_STRIPE_COUNT + 1;
-const CHUNK_SIZE: usize = MAX_DETAIL_SIZE / MAX_STRIPE_COUNT as usize;
+/// The bytes of a detail that one striped slot holds.
+pub const CHUNK_SIZE: usize = MAX_DETAIL_SIZE / MAX_STRIPE_COUNT as usize;
 /// The bytes at the start of a hash that a stripe omits.
 const OMITTED_SIZE: usize = 12;
 /// The fingerprint, the threat code and the detail size.

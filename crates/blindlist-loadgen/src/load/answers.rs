@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use blindlist_client::{CheckResult, Match};
 use blindlist_feed::ListLine;
+use blindlist_table::CHUNK_SIZE;
 use serde::{Deserialize, Serialize};
 
 use crate::measurement::CheckOutcome;
@@ -40,7 +41,7 @@ pub(super) struct VersionAnswers {
 /// The answers of a run, counted by version and by the steps in which they are correct.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(super) struct AnswerCounts {
-    /// Whether the last answer may lack its least specific matches, as with stripes when their details would come too late.
+    /// Whether the last answer may lack its least specific matches, as with stripes when long details would come too late.
     #[serde(skip)]
     allows_prefix: bool,
     pub versions: BTreeMap<u64, VersionAnswers>,
@@ -99,9 +100,13 @@ impl AnswerCounts {
         matches: &[Match],
         offset: Duration,
     ) -> Option<u64> {
-        let max_count = if self.allows_prefix { matches.len().max(1) } else { usize::MAX };
+        // The record that has made the client give up the others may be that of an earlier version.
+        let lines = [false, true].map(|is_after_change| list.get_matches(target, is_after_change));
+        let is_long = |line: &ListLine| line.detail.as_ref().is_some_and(|detail| detail.len() > CHUNK_SIZE);
+        let allows_prefix = self.allows_prefix && lines.iter().flatten().any(is_long);
+        let max_count = if allows_prefix { matches.len().max(1) } else { usize::MAX };
         let is_expected =
-            |is_after_change| are_equal(matches, list.get_matches(target, is_after_change).iter().take(max_count));
+            |is_after_change: bool| are_equal(matches, lines[usize::from(is_after_change)].iter().take(max_count));
         let (step, answers) = (list.get_change_step(target), self.extend_version(version, offset));
         if is_expected(true) {
             return (step > 0).then_some(step).inspect(|&step| *answers.counts_from.entry(step).or_default() += 1);
@@ -185,13 +190,12 @@ pub(super) mod tests {
     pub const LIST: SyntheticList =
         SyntheticList { record_count: 1000, changes_per_update: 5, details: DetailSizes::Mixed };
 
+    fn convert_line(line: ListLine) -> Match {
+        Match { expression: line.url, threat_type: line.threat_type.unwrap(), detail: line.detail.unwrap() }
+    }
+
     pub fn create_matches(target: Target, is_after_change: bool) -> Vec<Match> {
-        let convert = |line: ListLine| Match {
-            expression: line.url,
-            threat_type: line.threat_type.unwrap(),
-            detail: line.detail.unwrap(),
-        };
-        LIST.get_matches(target, is_after_change).into_iter().map(convert).collect()
+        LIST.get_matches(target, is_after_change).into_iter().map(convert_line).collect()
     }
 
     /// Each answer is a version, a target and whether it shows the target's change.
@@ -219,17 +223,22 @@ pub(super) mod tests {
     }
 
     #[test]
-    fn only_striped_answers_may_lack_their_least_specific_match() {
+    fn only_striped_answers_with_long_details_may_lack_their_least_specific_match() {
         let target = Target::ChangedWithPath(0);
-        let matches = create_matches(target, true);
-        let count_impossible = |is_striped, matches: &[Match]| {
-            let mut counts = AnswerCounts { allows_prefix: is_striped, ..AnswerCounts::default() };
-            counts.record_answer(&LIST, target, 1, matches, Duration::ZERO);
-            counts.impossible_count
-        };
-        let answers = [&matches[..], &matches[..1], &matches[1..], &[]];
-        assert_eq!(answers.map(|matches| count_impossible(true, matches)), [0, 0, 1, 1]);
-        assert_eq!(answers.map(|matches| count_impossible(false, matches)), [0, 1, 1, 1]);
+        for (is_striped, details, expected) in [
+            (true, DetailSizes::Full, [0, 0, 1, 1]),
+            (true, DetailSizes::Short, [0, 1, 1, 1]),
+            (false, DetailSizes::Full, [0, 1, 1, 1]),
+        ] {
+            let list = SyntheticList { details, ..LIST };
+            let matches = Vec::from_iter(list.get_matches(target, true).into_iter().map(convert_line));
+            let impossible_counts = [&matches[..], &matches[..1], &matches[1..], &[]].map(|matches| {
+                let mut counts = AnswerCounts { allows_prefix: is_striped, ..AnswerCounts::default() };
+                counts.record_answer(&list, target, 1, matches, Duration::ZERO);
+                counts.impossible_count
+            });
+            assert_eq!(impossible_counts, expected, "is_striped={is_striped} details={details:?}");
+        }
     }
 
     #[test]

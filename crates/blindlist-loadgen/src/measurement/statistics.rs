@@ -17,6 +17,8 @@ pub(crate) struct CheckOutcome {
     pub submitted: Duration,
     pub end: Duration,
     pub suspected: Option<Duration>,
+    /// The time of a verified decision that preceded the result.
+    pub decided: Option<Duration>,
 }
 
 /// Waits in microseconds, to three significant digits.
@@ -83,6 +85,8 @@ pub(crate) struct Statistics {
     not_listed: Waits,
     /// The waits for provisional results.
     suspected: Waits,
+    /// The waits for the verified decisions that follow a provisional result, alone or as part of an answer.
+    decisions: Waits,
     /// The waits for the answers that follow a provisional result.
     records: Waits,
     /// The part of each wait that precedes the submission.
@@ -110,6 +114,7 @@ pub(super) struct ResultSummary {
     listed_wait_ms: Option<Percentiles>,
     not_listed_wait_ms: Option<Percentiles>,
     suspected_wait_ms: Option<Percentiles>,
+    decision_wait_ms: Option<Percentiles>,
     record_wait_ms: Option<Percentiles>,
     submit_delay_ms: Option<Percentiles>,
 }
@@ -122,9 +127,9 @@ impl Statistics {
         }
         self.submit_delays.record_wait(outcome.submitted - start);
         outcome.suspected.inspect(|&time| self.suspected.record_wait(time - start));
-        if outcome.suspected.is_some() && !is_refused {
-            self.records.record_wait(outcome.end - start);
-        }
+        let record_time = (outcome.suspected.is_some() && !is_refused).then_some(outcome.end);
+        record_time.inspect(|&time| self.records.record_wait(time - start));
+        outcome.decided.or(record_time).inspect(|&time| self.decisions.record_wait(time - start));
         match &outcome.result {
             CheckResult::Listed { .. } => self.listed.record_wait(outcome.end - start),
             CheckResult::NotListed { .. } => self.not_listed.record_wait(outcome.end - start),
@@ -139,6 +144,7 @@ impl Statistics {
         self.listed.0 += &other.listed.0;
         self.not_listed.0 += &other.not_listed.0;
         self.suspected.0 += &other.suspected.0;
+        self.decisions.0 += &other.decisions.0;
         self.records.0 += &other.records.0;
         self.submit_delays.0 += &other.submit_delays.0;
         self.suspected_refusal_count += other.suspected_refusal_count;
@@ -165,6 +171,7 @@ impl Statistics {
             listed_wait_ms: self.listed.get_percentiles(),
             not_listed_wait_ms: self.not_listed.get_percentiles(),
             suspected_wait_ms: self.suspected.get_percentiles(),
+            decision_wait_ms: self.decisions.get_percentiles(),
             record_wait_ms: self.records.get_percentiles(),
             submit_delay_ms: self.submit_delays.get_percentiles(),
         }

@@ -45,6 +45,7 @@ struct PendingCheck<Tag> {
     check: Check<Tag>,
     submitted: Duration,
     suspected: Option<Duration>,
+    decided: Option<Duration>,
     /// From this time on, the result counts as missing.
     result_deadline: Time,
     checker: Checker,
@@ -78,7 +79,14 @@ impl<'a, S: CheckStream> Submitter<'a, S> {
                     result_deadline = now.time + checker.get_check_timeout().mul_f64(1.1) + RESULT_GRACE_PERIOD;
                     self.pending.insert(
                         check_id,
-                        PendingCheck { check, submitted, suspected: None, result_deadline, checker: checker.clone() },
+                        PendingCheck {
+                            check,
+                            submitted,
+                            suspected: None,
+                            decided: None,
+                            result_deadline,
+                            checker: checker.clone(),
+                        },
                     );
                 } else {
                     skipped_count += 1;
@@ -111,13 +119,16 @@ impl<'a, S: CheckStream> Submitter<'a, S> {
         match event.update {
             CheckUpdate::Suspected | CheckUpdate::FirstMatch { .. } => {
                 pending.suspected.get_or_insert(time);
+                if event.update != CheckUpdate::Suspected {
+                    pending.decided = Some(time);
+                }
                 self.pending.insert(event.check_id, pending);
             }
             CheckUpdate::Final(result) => {
-                let PendingCheck { check, submitted, suspected, checker, .. } = pending;
+                let PendingCheck { check, submitted, suspected, decided, checker, .. } = pending;
                 let is_striped =
                     matches!(result, CheckResult::Listed { .. }) && checker.get_link_profile().stripe_count > 1;
-                let outcome = CheckOutcome { result, submitted, end: time, suspected, is_striped };
+                let outcome = CheckOutcome { result, submitted, end: time, suspected, decided, is_striped };
                 lock(self.statistics).record_outcome(check.offset, S::is_harmless(&check.tag), &outcome);
                 self.stream.handle_outcome(check, outcome);
             }

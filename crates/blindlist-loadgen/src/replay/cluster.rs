@@ -42,7 +42,7 @@ pub(super) fn start_cluster(
 pub(super) fn create_spec(
     workload: &Workload,
     profile: Profile,
-    has_prefilter: bool,
+    options: &ReplayOptions,
 ) -> Result<DeploymentSpec, ConfigError> {
     let settings = &workload.settings;
     let DefaultLoad { tick_ms, .. } = profile.get_default_load();
@@ -56,9 +56,10 @@ pub(super) fn create_spec(
         settings.client_count,
         settings.slots_per_tick.unwrap_or(profile.get_default_slot_count(settings.client_count)),
     )?;
+    spec.set_stripe_count(profile, options.verify.stripes.unwrap_or(profile.get_default_stripe_count()))?;
     spec.settings.datagram_size = LOOPBACK_DATAGRAM_SIZE;
     let generation = &mut spec.generation;
-    generation.prefilter_bits = generation.prefilter_bits.or(has_prefilter.then_some(DEFAULT_PREFILTER_BITS));
+    generation.prefilter_bits = generation.prefilter_bits.or(options.prefilter.then_some(DEFAULT_PREFILTER_BITS));
     generation.freshness_ms = settings.freshness_ms.unwrap_or(generation.freshness_ms);
     generation.publish_interval_ms = settings.publish_interval_ms.unwrap_or(generation.publish_interval_ms);
     spec.validate().map(|()| spec)

@@ -117,7 +117,7 @@ pub fn run_replay(
         }
         read_toml(path)?
     } else {
-        let spec = cluster::create_spec(&workload, profile, options.prefilter)?;
+        let spec = cluster::create_spec(&workload, profile, options)?;
         check_spec(&spec).map_err(LoadError::InvalidInput)?;
         let cluster = cluster.insert(cluster::start_cluster(directory, &workload, &spec, options, interrupt)?);
         run.publisher_socket = Some(cluster.get_api_socket(cluster.find_publisher()));
@@ -170,6 +170,8 @@ impl Replay<'_> {
         options: &ReplayOptions,
     ) -> Result<ReplaySummary, LoadError> {
         let (workload, cluster, runner, interrupt) = (self.workload, self.cluster, self.runner, self.runner.interrupt);
+        let verify_options =
+            VerifyOptions { stripes: Some(pool.link_profile().stripe_count), ..options.verify.clone() };
         let count = runner.options.get_submit_thread_count(clients.len());
         let create_stream =
             |index| RowStream::new(&workload.lookups, clients.clone(), (index, count), self.history.create_writer());
@@ -209,7 +211,7 @@ impl Replay<'_> {
         let (measurement, faults) = result?;
         tracing::info!("verifying the history");
         let paths = std::slice::from_ref(&options.history);
-        let verification = crate::verify_history(workload, paths, &options.verify, !is_complete, export)?;
+        let verification = crate::verify_history(workload, paths, &verify_options, !is_complete, export)?;
         if interrupt.load(Ordering::Relaxed) {
             return Err(LoadError::Interrupted);
         }

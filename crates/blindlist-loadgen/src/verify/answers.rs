@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use blindlist_table::{Record, RecordKind};
+use blindlist_table::{CHUNK_SIZE, Record, RecordKind};
 use blindlist_url::{CanonicalUrl, UrlError, hash_expression};
 
 use super::Violation;
@@ -22,6 +22,8 @@ pub(super) struct CheckedLookup {
     pub version: Option<u64>,
     /// How long the version had been superseded at `end_ms`.
     pub staleness_ms: f64,
+    /// Whether the answer lacks its least specific matches, and may.
+    pub is_shortened: bool,
     pub violations: Vec<(Violation, String)>,
 }
 
@@ -31,6 +33,7 @@ pub(super) struct AnswerChecker<'a> {
     pub versions: &'a BTreeMap<u64, RecordedVersion>,
     pub freshness_ms: f64,
     pub is_partial: bool,
+    pub is_striped: bool,
 }
 
 impl AnswerChecker<'_> {
@@ -48,9 +51,12 @@ impl AnswerChecker<'_> {
             report(Violation::WrongAnswer, format!("suspected of {threat_type}, which none of its entries ever had"));
         }
         let version = event.version.filter(|_| event.status != Status::Refused);
-        let mut staleness_ms = 0.0;
+        let (mut staleness_ms, mut is_shortened) = (0.0, false);
         if let Some(version) = version {
-            self.check_answer(event, version, &mut report);
+            match self.check_answer(event, version, &mut report) {
+                Ok(is_whole) => is_shortened = !is_whole,
+                Err((violation, description)) => report(violation, description),
+            }
             let successor = self.versions.range(version.saturating_add(1)..).next();
             staleness_ms = successor.map_or(0.0, |(_, saved)| end_ms - saved.time_ms);
             if staleness_ms > self.freshness_ms {
@@ -60,7 +66,7 @@ impl AnswerChecker<'_> {
                 );
             }
         }
-        CheckedLookup { lookup_index, end_ms, version, staleness_ms, violations }
+        CheckedLookup { lookup_index, end_ms, version, staleness_ms, is_shortened, violations }
     }
 
     fn find_defect(&self, event: &LookupEvent) -> Option<&'static str> {
@@ -94,12 +100,18 @@ impl AnswerChecker<'_> {
         defects.into_iter().find_map(|(is_present, defect)| is_present.then_some(defect))
     }
 
-    fn check_answer(&self, event: &LookupEvent, version: u64, report: &mut impl FnMut(Violation, String)) {
+    /// Returns whether a correct answer has every match.
+    fn check_answer(
+        &self,
+        event: &LookupEvent,
+        version: u64,
+        report: &mut impl FnMut(Violation, String),
+    ) -> Result<bool, (Violation, String)> {
         let sources = &self.workload.sources;
-        let mut source_indices = match self.versions.get(&version) {
+        let source_indices = match self.versions.get(&version) {
             Some(saved) => saved.source_index..saved.source_index + 1,
             None if self.is_partial => 0..sources.len(),
-            None => return report(Violation::UnsavedVersion, format!("version {version} has no saved event")),
+            None => return Err((Violation::UnsavedVersion, format!("version {version} has no saved event"))),
         };
         let source = &sources[source_indices.start];
         if event.end_ms < source.offset.as_secs_f64() * 1000.0 {
@@ -108,26 +120,30 @@ impl AnswerChecker<'_> {
         let url = match CanonicalUrl::parse(event.url.as_bytes()) {
             Ok(url) => Some(url),
             Err(UrlError::NoHost) => None,
-            Err(error) => return report(Violation::WrongAnswer, format!("expected a refusal: {error}")),
+            Err(error) => return Err((Violation::WrongAnswer, format!("expected a refusal: {error}"))),
         };
         let mut actual: Vec<_> =
             event.matches.iter().map(|found| (found.expression.clone(), &*found.threat_type, &*found.detail)).collect();
         actual.sort_unstable();
         let is_status_consistent = actual.is_empty() == (event.status == Status::NotListed);
-        let expected = self.find_matches(url.as_ref(), source_indices.start);
-        source_indices.next();
-        let is_exact =
-            actual == expected || source_indices.any(|index| actual == self.find_matches(url.as_ref(), index));
-        if !is_status_consistent || !is_exact {
-            let status = event.status;
-            report(
-                Violation::WrongAnswer,
-                format!("{status:?} {actual:?} in version {version}; expected {expected:?}"),
-            );
-        }
+        let has_long_detail = || {
+            let mut matches = (0..sources.len()).flat_map(|index| self.find_matches(url.as_ref(), index));
+            matches.any(|(_, _, detail)| detail.len() > CHUNK_SIZE)
+        };
+        let compare_source = |index| {
+            let mut expected = self.find_matches(url.as_ref(), index);
+            let is_whole = expected.len() == actual.len();
+            expected.truncate(actual.len().max(1));
+            expected.sort_unstable();
+            (actual == expected && (is_whole || self.is_striped && has_long_detail())).then_some(is_whole)
+        };
+        source_indices.clone().filter_map(compare_source).max().filter(|_| is_status_consistent).ok_or_else(|| {
+            let (status, expected) = (event.status, self.find_matches(url.as_ref(), source_indices.start));
+            (Violation::WrongAnswer, format!("{status:?} {actual:?} in version {version}; expected {expected:?}"))
+        })
     }
 
-    /// Returns the expression, threat type and detail of each entry that lists `url` and that no exception cancels, sorted.
+    /// Returns the expression, threat type and detail of each entry that lists `url` and that no exception cancels, from the most specific.
     fn find_matches(&self, url: Option<&CanonicalUrl>, source_index: usize) -> Vec<(String, &str, &str)> {
         let Some(url) = url else { return Vec::new() };
         let find_record = |expression: String| {
@@ -142,11 +158,7 @@ impl AnswerChecker<'_> {
         exceptions.retain(|(_, exception)| url.is_entry_cancelled(exception, exception));
         let is_cancelled = |entry: &str| exceptions.iter().any(|(_, exception)| is_covering(entry, exception));
         let entries = entries.into_iter().filter(|(_, entry)| !is_cancelled(entry));
-        let mut matches: Vec<_> = entries
-            .filter_map(|(record, entry)| Some((entry, record.threat_type()?.as_str(), record.detail())))
-            .collect();
-        matches.sort_unstable();
-        matches
+        entries.filter_map(|(record, entry)| Some((entry, record.threat_type()?.as_str(), record.detail()))).collect()
     }
 
     /// Returns whether `threat_type` is that of an entry for `url` in some source, or no source has such an entry.

@@ -43,11 +43,14 @@ pub struct VerifyOptions {
     /// Export evenly spaced versions, always including the newest, if all would exceed this many records; 0 for none
     #[arg(long, default_value_t = 4_000_000)]
     pub max_exported_records: u64,
+    /// 1 or 4. With 4, an answer with long details may lack its least specific matches [default: the profile's in `replay`, otherwise 1]
+    #[arg(long, value_name = "N")]
+    pub stripes: Option<u8>,
 }
 
 impl Default for VerifyOptions {
     fn default() -> Self {
-        Self { client_range: None, max_refused_share: None, max_exported_records: u64::MAX }
+        Self { client_range: None, max_refused_share: None, max_exported_records: u64::MAX, stripes: None }
     }
 }
 
@@ -77,7 +80,8 @@ pub fn verify_history(
 
     let model = ListModel::new(&workload.sources);
     let freshness_ms = workload.settings.freshness_ms.unwrap_or(DEFAULT_FRESHNESS_MS).into();
-    let checker = AnswerChecker { workload, model: &model, versions: &versions, freshness_ms, is_partial };
+    let is_striped = options.stripes > Some(1);
+    let checker = AnswerChecker { workload, model: &model, versions: &versions, freshness_ms, is_partial, is_striped };
     let mut completions = vec![None; workload.lookups.len()];
     let check_event =
         |event| if let Event::Lookup(lookup) = event { Some(checker.check_lookup(&lookup)) } else { None };
@@ -120,7 +124,8 @@ fn record_lookup(
     completions: &mut [Option<Completion>],
     verification: &mut Verification,
 ) {
-    let CheckedLookup { lookup_index, end_ms, version, staleness_ms, violations } = lookup;
+    let CheckedLookup { lookup_index, end_ms, version, staleness_ms, is_shortened, violations } = lookup;
+    verification.shortened_answers += u64::from(is_shortened);
     violations.into_iter().for_each(|(violation, description)| verification.add_violation(violation, description));
     verification.max_staleness_ms = verification.max_staleness_ms.max(staleness_ms.round());
     *match version {

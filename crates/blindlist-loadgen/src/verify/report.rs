@@ -52,6 +52,8 @@ pub struct Verification {
     pub exact_answers: u64,
     /// The answers whose version has no `saved` event. Each was compared with every version of the list.
     pub unattributed_answers: u64,
+    /// The answers from striped slots that lack their least specific matches.
+    pub shortened_answers: u64,
     /// The refusals.
     pub refused: u64,
     /// The versions that have a `saved` event.

@@ -60,9 +60,9 @@ pub struct SpecArguments {
     /// Give clients a prefilter
     #[arg(long)]
     prefilter: bool,
-    /// 1, or in profile fleet 4: each slot then gives the decision and a quarter of the detail
-    #[arg(long, value_name = "N", default_value_t = 1)]
-    stripes: u8,
+    /// 1, or in profile fleet 4: each slot then gives the decision and a quarter of the detail [default: 4 in profile fleet]
+    #[arg(long, value_name = "N")]
+    stripes: Option<u8>,
     /// The tick [default: the profile's]
     #[arg(long, value_name = "MS")]
     tick_ms: Option<u32>,
@@ -99,7 +99,7 @@ impl SpecArguments {
                 DeploymentSpec::with_load(profile, max_records, self.tick_ms.unwrap_or(tick_ms), clients, slots)?
             }
         };
-        spec.set_stripe_count(profile, self.stripes)?;
+        spec.set_stripe_count(profile, self.stripes.unwrap_or(profile.get_default_stripe_count()))?;
         if self.prefilter {
             spec.generation.prefilter_bits.get_or_insert(DEFAULT_PREFILTER_BITS);
         }

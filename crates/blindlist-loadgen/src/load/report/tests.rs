@@ -49,7 +49,8 @@ fn create_publisher_record() -> LoadRecord {
 fn add_result(record: &mut LoadRecord, second: u64, wait_ms: u64, target: Target, result: CheckResult) {
     let start = Duration::from_secs(second);
     let end = start + Duration::from_millis(wait_ms);
-    let outcome = CheckOutcome { result, submitted: start, end, suspected: Some(start), is_striped: false };
+    let outcome =
+        CheckOutcome { result, submitted: start, end, suspected: Some(start), decided: None, is_striped: false };
     record.counts.record_outcome(start, target == Target::Unlisted, &outcome);
     record.answers.record_outcome(&LIST, target, &outcome);
 }

@@ -47,6 +47,7 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
     let backend = select_backend(arguments.backend.as_deref())?;
     let record_count = (5000 * count_cpus() as u64).min(100_000);
     let mut spec = DeploymentSpec::with_load(Profile::Fleet, record_count + SPARE_RECORD_COUNT, TICK_MS, 1, 1)?;
+    spec.set_stripe_count(Profile::Fleet, Profile::Fleet.get_default_stripe_count())?;
     spec.settings.datagram_size = LOOPBACK_DATAGRAM_SIZE;
     let directory =
         tempfile::Builder::new().prefix("blindlist-demo-").tempdir().context("cannot create a temporary directory")?;

@@ -38,9 +38,9 @@ pub struct Arguments {
     /// The workers, deadline and frontend redundancy
     #[arg(long, value_enum, default_value = "fleet")]
     profile: ProfileArgument,
-    /// 1, or in profile fleet 4: each slot then gives the decision and a quarter of the detail
-    #[arg(long, value_name = "N", default_value_t = 1)]
-    stripes: u8,
+    /// 1, or in profile fleet 4: each slot then gives the decision and a quarter of the detail [default: 4 in profile fleet]
+    #[arg(long, value_name = "N")]
+    stripes: Option<u8>,
     /// The tick [default: the profile's]
     #[arg(long, value_name = "MS")]
     tick_ms: Option<u32>,
@@ -143,7 +143,7 @@ impl Arguments {
     fn compare_layouts(&self, layout: &Layout) -> Comparison {
         let has_stripes = layout.spec.generation.get_slot_kind() == SlotKind::Located;
         let summarize = |stripe_count: u8| {
-            if stripe_count == self.stripes {
+            if stripe_count == layout.spec.generation.get_stripe_count() {
                 return Some(LayoutSummary::new(layout, &self.prices));
             }
             let other = has_stripes.then(|| self.choose_alternative(stripe_count, &layout.spec))?;
@@ -164,7 +164,8 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
         "--zones is {zone_count}; expected 1, or {STORE_COUNT} to {MAX_POOL_SIZE}, since each store needs its own"
     );
     arguments.prices.validate()?;
-    let spec = arguments.create_spec(arguments.stripes)?;
+    let spec = arguments
+        .create_spec(arguments.stripes.unwrap_or(Profile::from(arguments.profile).get_default_stripe_count()))?;
     let mirrors = arguments.mirrors.estimate_load(&spec.generation, arguments.clients.get())?;
     let (designs, hardware) = (arguments.list_designs(&spec)?, arguments.get_hardware(&spec, &spec)?);
     let layout =
