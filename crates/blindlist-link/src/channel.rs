@@ -1,5 +1,6 @@
 //! Sealing and opening datagrams with the keys of one handshake.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use aws_lc_rs::aead::{AES_256_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
@@ -46,9 +47,10 @@ pub(crate) struct SessionKeys {
 }
 
 /// A raw key takes 32 bytes and is expanded on each use; an expanded key takes about 600.
+#[derive(Clone)]
 enum Key {
     Raw(Zeroizing<[u8; KEY_SIZE]>),
-    Expanded(Box<LessSafeKey>),
+    Expanded(Arc<LessSafeKey>),
 }
 
 impl Key {
@@ -128,7 +130,7 @@ impl<const WINDOW_WORDS: usize> Channel<WINDOW_WORDS> {
     pub(crate) fn expand_keys(mut self) -> Self {
         for key in [&mut self.send_key, &mut self.receive_key] {
             if let Key::Raw(bytes) = key {
-                *key = Key::Expanded(Box::new(expand_key(bytes)));
+                *key = Key::Expanded(Arc::new(expand_key(bytes)));
             }
         }
         self
@@ -146,38 +148,23 @@ impl<const WINDOW_WORDS: usize> Channel<WINDOW_WORDS> {
         self.is_exhausted() || now - self.creation_time >= policy.interval.saturating_add(REKEY_GRACE_PERIOD)
     }
 
-    /// Lets `write` fill the zeroed `buffer` and encrypts it in place. The first datagram carries `trailer`.
+    /// Takes the counters for one tick of `shape`.
+    pub(crate) fn reserve_tick(&mut self, shape: Shape) -> ReservedTick {
+        let (first_counter, remote_id, key_phase) = (self.send_counter, self.remote_id, self.key_phase);
+        self.send_counter += shape.datagram_count as u64;
+        self.volume += shape.get_total_size() as u64;
+        ReservedTick { key: self.send_key.clone(), first_counter, remote_id, key_phase, shape }
+    }
+
+    /// Reserves a tick and [seals](ReservedTick::seal_datagrams) it.
     pub(crate) fn seal_tick(
         &mut self,
         buffer: &mut [u8],
         shape: Shape,
-        mut trailer: Trailer,
+        trailer: Trailer,
         write: impl FnOnce(&mut FrameWriter),
     ) {
-        write(&mut FrameWriter::new(buffer, shape, trailer.kind.get_size()));
-        self.volume += buffer.len() as u64;
-        self.send_key.use_expanded(|key| {
-            for datagram in buffer.chunks_exact_mut(shape.datagram_size) {
-                let header = Header {
-                    is_sealed: true,
-                    key_phase: self.key_phase,
-                    trailer_kind: trailer.kind,
-                    connection_id: self.remote_id,
-                    counter: self.send_counter,
-                };
-                self.send_counter += 1;
-                header.write_with_trailer(datagram, trailer.bytes);
-                split_datagram(&header, datagram, |associated_data, frames, tag| {
-                    let sealed = key.seal_in_place_separate_tag(
-                        encode_nonce(header.counter),
-                        Aad::from(associated_data),
-                        frames,
-                    );
-                    tag.copy_from_slice(sealed.expect("a datagram is below AES-GCM's size limit").as_ref());
-                });
-                trailer = Trailer::NONE;
-            }
-        });
+        self.reserve_tick(shape).seal_datagrams(buffer, trailer, write);
     }
 
     /// Decrypts the frames of `datagram` in place and returns whether its counter is the highest so far.
@@ -196,6 +183,44 @@ impl<const WINDOW_WORDS: usize> Channel<WINDOW_WORDS> {
         self.window.insert_counter(header.counter);
         self.volume += datagram.len() as u64;
         Ok(is_newest)
+    }
+}
+
+/// The key and the counters of one tick, which any thread may seal, once.
+pub(crate) struct ReservedTick {
+    key: Key,
+    first_counter: u64,
+    remote_id: u32,
+    key_phase: bool,
+    shape: Shape,
+}
+
+impl ReservedTick {
+    /// Lets `write` fill the zeroed `buffer` and encrypts it in place. The first datagram carries `trailer`.
+    pub(crate) fn seal_datagrams(self, buffer: &mut [u8], mut trailer: Trailer, write: impl FnOnce(&mut FrameWriter)) {
+        assert_eq!(buffer.len(), self.shape.get_total_size(), "each datagram needs a reserved counter");
+        write(&mut FrameWriter::new(buffer, self.shape, trailer.kind.get_size()));
+        self.key.use_expanded(|key| {
+            for (counter, datagram) in (self.first_counter..).zip(buffer.chunks_exact_mut(self.shape.datagram_size)) {
+                let header = Header {
+                    is_sealed: true,
+                    key_phase: self.key_phase,
+                    trailer_kind: trailer.kind,
+                    connection_id: self.remote_id,
+                    counter,
+                };
+                header.write_with_trailer(datagram, trailer.bytes);
+                split_datagram(&header, datagram, |associated_data, frames, tag| {
+                    let sealed = key.seal_in_place_separate_tag(
+                        encode_nonce(header.counter),
+                        Aad::from(associated_data),
+                        frames,
+                    );
+                    tag.copy_from_slice(sealed.expect("a datagram is below AES-GCM's size limit").as_ref());
+                });
+                trailer = Trailer::NONE;
+            }
+        });
     }
 }
 

@@ -57,6 +57,11 @@ impl<'a> FrameWriter<'a> {
         Some(self.push_into(self.datagram_index, kind, size))
     }
 
+    /// Returns the largest body that fits in the datagram which takes the next frame body of `min_size` bytes.
+    pub fn get_max_next_size(&self, min_size: usize) -> Option<usize> {
+        self.find_datagram(min_size).map(|index| self.get_free_size(index) - FRAME_HEADER_SIZE)
+    }
+
     /// Returns whether a frame body of `size` bytes fits.
     pub(crate) fn has_room(&self, size: usize) -> bool {
         self.find_datagram(size).is_some()

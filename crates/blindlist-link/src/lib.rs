@@ -22,6 +22,7 @@ mod replay;
 mod schedule;
 mod shape;
 mod sizing;
+mod uniform_key_map;
 mod x25519;
 
 pub use channel::RekeyPolicy;
@@ -43,3 +44,4 @@ pub use peer::{PeerConfig, PeerLinks};
 pub use schedule::Schedule;
 pub use shape::{MIN_DATAGRAM_SIZE, Shape};
 pub use sizing::{ShapeError, get_max_body_size};
+pub use uniform_key_map::UniformKeyMap;

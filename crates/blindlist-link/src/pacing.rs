@@ -13,7 +13,7 @@ use std::net::SocketAddr;
 use std::ops::Range;
 use std::time::Duration;
 
-use blindlist_runtime::{Random, SocketIndex, Time, Transmit};
+use blindlist_runtime::{PREFETCH_COUNT, Random, SocketIndex, Time, Transmit, prefetch_value};
 
 use crate::{Schedule, get_route};
 
@@ -127,6 +127,9 @@ impl ClientPacer {
     pub fn send_due_datagrams(&mut self, now: Time, output: &mut dyn Transmit) {
         while let Some(tick) = self.ticks.pop_front_if(|tick| tick.send_time <= now) {
             let HeldTick { send_time, socket, destination, datagram_size, range } = tick;
+            if let Some(later) = self.ticks.get(PREFETCH_COUNT / 4) {
+                prefetch_value(&self.bytes[later.range.clone()]);
+            }
             if now - send_time <= self.max_lateness {
                 let datagrams =
                     output.allocate_datagrams(socket, destination, datagram_size, range.len() / datagram_size);

@@ -36,6 +36,27 @@ pub const fn get_max_body_size(max_datagram_size: usize) -> usize {
 }
 
 impl Shape {
+    /// Returns a small shape for frames of `total_size` bytes with their headers, beside any handshake message.
+    ///
+    /// The writer [divides](crate::FrameWriter::get_max_next_size) a frame that does not fit the rest of a datagram,
+    /// and loses at most `boundary_size` bytes at the end of each.
+    pub fn fit_divisible_frames(
+        max_datagram_size: usize,
+        total_size: usize,
+        boundary_size: usize,
+    ) -> Result<Self, ShapeError> {
+        let min_datagram_size = MIN_DATAGRAM_SIZE.max(DATAGRAM_OVERHEAD + 2 * boundary_size);
+        if !(min_datagram_size..=MAX_DATAGRAM_SIZE).contains(&max_datagram_size) {
+            return Err(ShapeError::DatagramSize(max_datagram_size));
+        }
+        let (size, overhead) =
+            ((MAX_TRAILER_SIZE + total_size).saturating_sub(boundary_size), DATAGRAM_OVERHEAD + boundary_size);
+        let datagram_count = size.div_ceil(max_datagram_size - overhead).max(1);
+        let shape =
+            Self { datagram_size: (size.div_ceil(datagram_count) + overhead).max(min_datagram_size), datagram_count };
+        (datagram_count <= MAX_DATAGRAM_COUNT).then_some(shape).ok_or(ShapeError::DatagramCount)
+    }
+
     /// Returns a small shape that always holds `frames`, as (body size, count), and then `lane_bytes` of lane data.
     ///
     /// The frames must be pushed in that order; each may be smaller or absent. They also fit beside any handshake

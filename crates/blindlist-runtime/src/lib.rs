@@ -24,6 +24,7 @@ mod mutex;
 mod node;
 #[cfg(feature = "system")]
 mod page_cache;
+mod prefetch;
 #[cfg(feature = "system")]
 mod priority;
 mod random;
@@ -40,7 +41,10 @@ mod time;
 pub use disk::{Bytes, Disk};
 pub use executor::{Executor, InlineExecutor, Job, Task};
 pub use mutex::{lock, try_lock};
-pub use node::{ExitReason, MAX_DATAGRAM_SIZE, Node, SocketIndex, Transmit, get_subscriber_prefix};
+pub use node::{
+    DatagramJob, ExitReason, MAX_DATAGRAM_SIZE, Node, ReceivedDatagram, SocketIndex, Transmit, get_subscriber_prefix,
+};
+pub use prefetch::{PREFETCH_COUNT, pop_and_prefetch, prefetch_buffer, prefetch_value};
 pub use random::{OsRandom, Random, SeededRandom};
 pub use time::{Now, Time};
 #[cfg(feature = "system")]

@@ -19,6 +19,9 @@ pub fn get_subscriber_prefix(address: IpAddr) -> IpAddr {
     }
 }
 
+/// Fills the zeroed buffer of some datagrams.
+pub type DatagramJob = Box<dyn FnOnce(&mut [u8]) + Send>;
+
 /// Collects outgoing datagrams.
 pub trait Transmit {
     /// Returns a zeroed buffer for `datagram_count` consecutive datagrams of `datagram_size` bytes each.
@@ -31,12 +34,36 @@ pub trait Transmit {
         datagram_size: usize,
         datagram_count: usize,
     ) -> &mut [u8];
+
+    /// Has the effect of calling `write` with the result of [`allocate_datagrams`](Self::allocate_datagrams).
+    ///
+    /// A driver with send threads may call it on one of those.
+    fn submit_datagrams(
+        &mut self,
+        socket: SocketIndex,
+        destination: SocketAddr,
+        datagram_size: usize,
+        datagram_count: usize,
+        write: DatagramJob,
+    ) {
+        write(self.allocate_datagrams(socket, destination, datagram_size, datagram_count));
+    }
 }
+
+/// The source and the bytes of a datagram.
+pub type ReceivedDatagram<'a> = (SocketAddr, &'a mut [u8]);
 
 /// A sans-I/O state machine. Handlers never block: slow work goes to an [`Executor`](crate::Executor).
 pub trait Node {
     /// Processes one datagram, which may be decrypted in place. A node never sends in reaction to a datagram.
     fn handle_datagram(&mut self, now: Now, socket: SocketIndex, source: SocketAddr, datagram: &mut [u8]);
+
+    /// Has the effect of [`handle_datagram`](Self::handle_datagram) for each of a few datagrams that were queued together.
+    ///
+    /// A node with much state overrides it to [prefetch](crate::prefetch_value) for all of them first.
+    fn handle_datagrams(&mut self, now: Now, socket: SocketIndex, datagrams: &mut [ReceivedDatagram<'_>]) {
+        datagrams.iter_mut().for_each(|(source, datagram)| self.handle_datagram(now, socket, *source, datagram));
+    }
 
     /// Sends what is due at `now` and collects the results of finished jobs.
     fn handle_timeout(&mut self, now: Now, output: &mut dyn Transmit);

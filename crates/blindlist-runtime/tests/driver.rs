@@ -35,11 +35,20 @@ impl Node for TestNode {
     fn handle_timeout(&mut self, now: Now, output: &mut dyn Transmit) {
         self.timeouts.push((now.time, self.received.len()));
         self.deadline = Time::MAX;
-        for (destination, size, count) in self.pending.drain(..) {
-            for datagram in output.allocate_datagrams(0, destination, size, count).chunks_mut(size) {
-                assert!(datagram.iter().all(|&byte| byte == 0));
-                datagram.fill(self.sent_count);
-                self.sent_count = self.sent_count.wrapping_add(1);
+        for (index, (destination, size, count)) in self.pending.drain(..).enumerate() {
+            let first_number = usize::from(self.sent_count);
+            self.sent_count = (first_number + count) as u8;
+            let write = move |buffer: &mut [u8]| {
+                assert!(buffer.iter().all(|&byte| byte == 0));
+                (first_number..)
+                    .zip(buffer.chunks_mut(size))
+                    .for_each(|(number, datagram)| datagram.fill(number as u8));
+            };
+            // Both ways share batches.
+            if index.is_multiple_of(2) {
+                write(output.allocate_datagrams(0, destination, size, count));
+            } else {
+                output.submit_datagrams(0, destination, size, count, Box::new(write));
             }
         }
     }
@@ -97,6 +106,30 @@ fn datagrams_keep_boundaries_and_order() {
         assert_eq!(counters.sent_datagrams.load(Relaxed), count as u64 + 3);
         assert_eq!(counters.received_bytes.load(Relaxed), counters.sent_bytes.load(Relaxed));
     }
+}
+
+#[test]
+fn send_threads_deliver_each_datagram_once_and_keep_the_order_within_a_tick() {
+    // Each tick fills a batch, and there are more of them than the threads' queue holds.
+    const TICK_COUNT: usize = 40;
+    let (mut sender, _) = bind_driver(1);
+    sender.set_max_send_threads(2);
+    let (mut receiver, addresses) = bind_driver(TICK_COUNT);
+    let pending = addresses.iter().enumerate().map(|(index, &address)| (address, 33_000 + index, 4)).collect();
+    run_until(&mut sender, &mut TestNode { pending, ..TestNode::default() }, |node| node.pending.is_empty());
+    let (mut node, counters) = (TestNode::default(), sender.get_counters());
+    let is_counted = || counters.sent_datagrams.load(Relaxed) == 4 * TICK_COUNT as u64;
+    run_until(&mut receiver, &mut node, |node| node.received.len() == 4 * TICK_COUNT && is_counted());
+    node.received.sort_by_key(|(socket, ..)| *socket);
+    for (index, (socket, _, datagram)) in node.received.iter().enumerate() {
+        assert!((*socket, datagram) == (index / 4, &vec![index as u8; 33_000 + index / 4]), "index={index}");
+    }
+    let read_name = |task: std::io::Result<std::fs::DirEntry>| std::fs::read(task.ok()?.path().join("comm")).ok();
+    let count_threads =
+        || std::fs::read_dir("/proc/self/task").unwrap().filter_map(read_name).filter(|name| name == b"send\n").count();
+    run_until(&mut receiver, &mut node, |_| count_threads() == 2);
+    drop(sender);
+    run_until(&mut receiver, &mut node, |_| count_threads() == 0);
 }
 
 #[test]

@@ -9,10 +9,12 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use blindlist_link::{FrameWriter, LinkTimers, PeerConfig, PeerLinks, Schedule, Shape, compute_link_offset};
-use blindlist_protocol::messages::batch::BatchLayout;
+use blindlist_link::{FrameWriter, Frames, LinkTimers, PeerConfig, PeerLinks, Schedule, Shape, compute_link_offset};
+use blindlist_protocol::messages::batch::{BatchLayout, SlotAddress};
 use blindlist_protocol::{ConfigError, LinkProfile, NodeConfig, NodeId, NodeSecret, Role, STORE_COUNT, Trust};
-use blindlist_runtime::{Now, Random, Time, Transmit};
+use blindlist_runtime::{Now, PREFETCH_COUNT, Random, ReceivedDatagram, Time, Transmit};
+use smallvec::SmallVec;
+use zerocopy::FromBytes;
 
 use crate::create_batch_layout;
 
@@ -67,6 +69,22 @@ pub(crate) enum Peer {
     Store(usize),
     /// The worker or frontend with this node index.
     Batch(usize),
+}
+
+/// The plaintext of datagrams that were queued together.
+pub(crate) struct OpenedDatagrams<'a>(SmallVec<[(Peer, Frames<'a>); PREFETCH_COUNT]>);
+
+impl<'a> OpenedDatagrams<'a> {
+    /// Yields the peer, the kind and the body of each frame.
+    pub fn iter_frames(&self) -> impl Iterator<Item = (Peer, u8, &'a [u8])> {
+        self.0.iter().flat_map(|(peer, frames)| frames.clone().map(|(kind, body)| (*peer, kind, body)))
+    }
+
+    /// Yields the address at the start of each key or answer frame of `kind`.
+    pub fn iter_addresses(&self, kind: u8) -> impl Iterator<Item = &'a SlotAddress> {
+        let frames = self.iter_frames().filter(move |frame| frame.1 == kind);
+        frames.filter_map(|(.., body)| Some(SlotAddress::ref_from_prefix(body).ok()?.0))
+    }
 }
 
 /// Links to the three stores, at peer indices `0..STORE_COUNT`, and to the cell's nodes of the opposite role.
@@ -172,10 +190,30 @@ impl OperatorLinks {
         self.peers.send_tick(now, self.peer_indices[&node_index], output, write);
     }
 
+    /// Like [`Self::send_batch_tick`], but a send thread may call `write`.
+    pub fn submit_batch_tick(
+        &mut self,
+        now: Now,
+        node_index: usize,
+        output: &mut dyn Transmit,
+        write: impl FnOnce(&mut FrameWriter) + Send + 'static,
+    ) {
+        self.peers.submit_tick(now, self.peer_indices[&node_index], output, write);
+    }
+
     /// Returns whether the worker or frontend with `node_index` has been silent for over [`MAX_SILENT_TICKS`].
     pub fn is_silent(&self, node_index: usize, now: Now) -> bool {
         self.peers.get_silence(self.peer_indices[&node_index], now)
             > MAX_SILENT_TICKS * self.batch_schedule.get_interval()
+    }
+
+    /// Decrypts `datagrams` in place, and returns the peer and the frames of each that is authentic and new.
+    pub fn open_datagrams<'a>(&mut self, now: Now, datagrams: &'a mut [ReceivedDatagram<'_>]) -> OpenedDatagrams<'a> {
+        let open_datagram = |(source, datagram): &'a mut ReceivedDatagram<'_>| {
+            let (peer_index, frames) = self.peers.handle_datagram(now, *source, datagram)?;
+            Some((self.find_peer(peer_index), frames))
+        };
+        OpenedDatagrams(datagrams.iter_mut().filter_map(open_datagram).collect())
     }
 
     pub fn get_next_deadline(&self) -> Time {

@@ -24,7 +24,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail};
 use blindlist_api::ProcessName;
 use blindlist_runtime::{
-    Driver, DriverCounters, Node, PartitionSwitch, SocketIndex, abort_on_panic, raise_thread_priority,
+    Driver, DriverCounters, Node, PartitionSwitch, SocketIndex, abort_on_panic, count_cpus, raise_thread_priority,
 };
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::runtime::Handle;
@@ -45,6 +45,9 @@ pub use self::uploads::UploadLimit;
 use crate::signals::{handle_signal, start_runtime, watch_interrupts_on};
 
 const MAX_QUEUED_LOG_LINES: usize = 1024;
+const CPUS_PER_SEND_THREAD: usize = 4;
+/// They keep up with a worker's link thread, even without offload (journal/link-throughput.md).
+const MAX_SEND_THREADS: usize = 4;
 const OWNER_POLL_INTERVAL: Duration = Duration::from_millis(500);
 /// Linux's `SIGURG`, for which Tokio has no constructor.
 #[cfg(feature = "fault-injection")]
@@ -88,6 +91,11 @@ impl Service {
         if let Err(error) = self.driver.add_low_priority_queue(socket, priority_mask) {
             tracing::warn!("cannot queue handshakes separately, so many joining clients may delay others: {error}");
         }
+    }
+
+    /// See [`Driver::set_max_send_threads`]. A process with few CPUs has too little traffic to gain from them.
+    pub fn enable_send_threads(&mut self) {
+        self.driver.set_max_send_threads((count_cpus() / CPUS_PER_SEND_THREAD).min(MAX_SEND_THREADS));
     }
 
     /// Calls `handler`, off the link thread, after each `SIGHUP`.

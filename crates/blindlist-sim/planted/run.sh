@@ -194,7 +194,7 @@ check_planted_bug adoption-renews-lease blindlist-server/src/frontend/clients/sl
     'let is_owner =' 'session.last_heard = session.last_heard + std::time::Duration::from_secs(5); let is_owner =' \
     renews_no_lease 'assertion'
 check_planted_bug different-keys-mix blindlist-server/src/frontend/tags.rs \
-    '.update(keys)' '.update(&keys[..0])' \
+    'Aad::from(keys)' 'Aad::from(&keys[..0])' \
     different_keys_at_the_two_members 'panicked'
 check_planted_bug second-key-for-one-slot blindlist-server/src/worker/evaluator.rs \
     'seen_tags.get(&address.owner_tag)' 'seen_tags.get(&address.owner_tag).filter(|tag| **tag == address.key_tag)' \

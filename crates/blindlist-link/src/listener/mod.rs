@@ -1,7 +1,6 @@
 //! The frontend's end of client links.
 
 mod admission;
-mod connection_map;
 mod handshakes;
 mod limits;
 mod responder;
@@ -13,11 +12,10 @@ use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 use std::time::Duration;
 
-use blindlist_runtime::{Executor, Now, Random, SocketIndex, Time, Transmit};
+use blindlist_runtime::{Executor, Now, Random, SocketIndex, Time, Transmit, prefetch_value};
 
 pub use self::admission::AddressGroup;
 use self::admission::Admission;
-use self::connection_map::ConnectionMap;
 use self::handshakes::{CookieReply, PendingSession};
 pub use self::limits::ListenerLimits;
 use self::responder::Responder;
@@ -26,9 +24,12 @@ use crate::channel::REKEY_GRACE_PERIOD;
 use crate::counters::DropCause;
 use crate::datagram::{COOKIE_SIZE, Header, RESPONSE_PART_COUNT, STANDBY_COOKIE, TrailerKind};
 use crate::handshake::hash_prologue;
-use crate::{FrameWriter, Frames, Identity, LinkCounters, Shape};
+use crate::{FrameWriter, Frames, Identity, LinkCounters, Shape, UniformKeyMap};
 
 const MAX_PREALLOCATED_SESSIONS: usize = 1 << 22;
+
+/// Keyed by connection IDs, which the listener derives from its secret.
+type ConnectionMap<T> = UniformKeyMap<u32, T>;
 
 /// Names a session until it is closed. It survives rekeys.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -149,6 +150,17 @@ impl Listener {
             self.counters.record_drop(handled);
         }
         Some((id, Frames::new(&datagram[header.get_frame_range(datagram.len())])))
+    }
+
+    /// Returns the index of the open session that `datagram` names. It is not authenticated, and serves to prefetch.
+    #[inline]
+    pub fn find_session_index(&self, datagram: &[u8]) -> Option<u32> {
+        self.session_indices.get(&Header::parse(datagram)?.connection_id).copied()
+    }
+
+    /// Starts to load the sessions at `indices` into the cache.
+    pub fn prefetch_sessions(&self, indices: &[u32]) {
+        indices.iter().filter_map(|&index| self.slots.get(index as usize)).for_each(prefetch_value);
     }
 
     /// Sends exactly `shape` and returns true, unless the session is closed or its client has left the validated IP

@@ -17,10 +17,10 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use blindlist_runtime::{Now, Random, Time};
+use blindlist_runtime::{Now, Random, SocketIndex, Time, Transmit};
 
 use super::notice::{Notices, has_notice_part};
-use crate::channel::{PeerChannel, write_unsealed};
+use crate::channel::{PeerChannel, ReservedTick, write_unsealed};
 use crate::counters::{DropCause, ReceiveCounts};
 use crate::datagram::{Header, PAYLOAD_SIZE, Trailer, TrailerKind, is_same_address};
 use crate::handshake::{
@@ -95,6 +95,20 @@ struct PendingSession {
     hello: Option<[u8; HELLO_SIZE]>,
     response: Response,
     origin: Origin,
+}
+
+/// One tick of a session, which no longer needs its link.
+pub(super) struct PeerTick {
+    reserved: ReservedTick,
+    trailer_kind: TrailerKind,
+    trailer_bytes: Vec<u8>,
+}
+
+impl PeerTick {
+    /// Fills the zeroed `buffer` with the tick's datagrams.
+    pub(super) fn write_datagrams(self, buffer: &mut [u8], write: impl FnOnce(&mut FrameWriter)) {
+        self.reserved.seal_datagrams(buffer, Trailer { kind: self.trailer_kind, bytes: &self.trailer_bytes }, write);
+    }
 }
 
 pub(super) struct Link {
@@ -232,14 +246,14 @@ impl Link {
         }
     }
 
-    /// Fills the zeroed `buffer` with the datagrams of one tick.
-    pub(super) fn write_tick(
+    /// Returns one tick for the caller to write. Without a session it sends the tick to `output` instead.
+    pub(super) fn begin_tick(
         &mut self,
         endpoint: &mut Endpoint,
         now: Now,
-        buffer: &mut [u8],
-        write: impl FnOnce(&mut FrameWriter),
-    ) {
+        socket: SocketIndex,
+        output: &mut dyn Transmit,
+    ) -> Option<PeerTick> {
         if let Some(notice) = self.notices.take_notice() {
             endpoint.authorizer.handle_notice(&notice);
         }
@@ -259,15 +273,17 @@ impl Link {
             }
             _ => Trailer::NONE,
         };
-        match self.sessions.front_mut() {
-            Some(session) => session.channel.seal_tick(buffer, self.config.shape, trailer, write),
-            None => {
-                write_unsealed(buffer, self.config.shape.datagram_size, 0, trailer);
-                if has_notice_part(trailer.kind) {
-                    self.notices.write_part(&endpoint.authorizer.get_notice(self.config.id), buffer);
-                }
-            }
+        let PeerConfig { id, address, shape, .. } = self.config;
+        if let Some(session) = self.sessions.front_mut() {
+            let reserved = session.channel.reserve_tick(shape);
+            return Some(PeerTick { reserved, trailer_kind: trailer.kind, trailer_bytes: trailer.bytes.to_vec() });
         }
+        let buffer = output.allocate_datagrams(socket, address, shape.datagram_size, shape.datagram_count);
+        write_unsealed(buffer, shape.datagram_size, 0, trailer);
+        if has_notice_part(trailer.kind) {
+            self.notices.write_part(&endpoint.authorizer.get_notice(id), buffer);
+        }
+        None
     }
 
     /// Stops repeating the handshake messages of the endpoint's previous identity.

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use blindlist_runtime::{Now, Random, SocketIndex, Transmit};
 
-use self::link::{Endpoint, INDEX_SHIFT, Link};
+use self::link::{Endpoint, INDEX_SHIFT, Link, PeerTick};
 use self::notice::has_notice_part;
 use crate::counters::{DropCause, ReceiveCounts};
 use crate::datagram::{Header, TrailerKind, is_same_address};
@@ -143,11 +143,29 @@ impl PeerLinks {
         output: &mut dyn Transmit,
         write: impl FnOnce(&mut FrameWriter),
     ) {
-        if let Ok(link) = get_link_mut(&mut self.links, peer_index) {
-            let PeerConfig { address, shape, .. } = link.config;
+        if let Some((tick, PeerConfig { address, shape, .. })) = self.begin_tick(now, peer_index, output) {
             let buffer = output.allocate_datagrams(self.socket, address, shape.datagram_size, shape.datagram_count);
-            link.write_tick(&mut self.endpoint, now, buffer, write);
+            tick.write_datagrams(buffer, write);
         }
+    }
+
+    /// Like [`send_tick`](Self::send_tick), but lets `output` write and seal the tick on another thread.
+    pub fn submit_tick(
+        &mut self,
+        now: Now,
+        peer_index: usize,
+        output: &mut dyn Transmit,
+        write: impl FnOnce(&mut FrameWriter) + Send + 'static,
+    ) {
+        if let Some((tick, PeerConfig { address, shape, .. })) = self.begin_tick(now, peer_index, output) {
+            let job = Box::new(|buffer: &mut [u8]| tick.write_datagrams(buffer, write));
+            output.submit_datagrams(self.socket, address, shape.datagram_size, shape.datagram_count, job);
+        }
+    }
+
+    fn begin_tick(&mut self, now: Now, peer_index: usize, output: &mut dyn Transmit) -> Option<(PeerTick, PeerConfig)> {
+        let link = get_link_mut(&mut self.links, peer_index).ok()?;
+        Some((link.begin_tick(&mut self.endpoint, now, self.socket, output)?, link.config))
     }
 
     /// Returns the time since the peer's last authenticated datagram, or `Duration::MAX` if there was none.

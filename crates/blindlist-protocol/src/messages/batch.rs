@@ -3,12 +3,15 @@
 //! | Kind | Direction | Frame | Fields |
 //! |---|---|---|---|
 //! | 32 | to worker | Key | Address, the first 8 bytes of the manifest digest, remaining time in ms (2), priority (1), the keys that the worker needs |
-//! | 33 | to frontend | Answer | Address, part index (1), the worker's slice of the row and proof, or a part of the whole share |
+//! | 33 | to frontend | Answer | Address, index of the first part (1), consecutive parts of the answer |
+//!
+//! In a coded cell an answer is one **part**: the worker's slice of the row and proof. In a pool it is the whole share, in
+//! parts of a 64th of its size, rounded up. So a share can continue in the next datagram, and all datagrams are full.
 //!
 //! An **address** is an owner tag (8 bytes), a key tag (8), the lease index (4), the sequence (4) and the slot index
 //! (2).
 
-use blindlist_link::{FrameWriter, Shape, get_max_body_size};
+use blindlist_link::{FRAME_HEADER_SIZE, FrameWriter, Shape};
 use zerocopy::little_endian::{U16, U32};
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned};
 
@@ -58,13 +61,13 @@ impl KeyHeader {
     pub const SPARE_PRIORITY: u8 = 0;
 }
 
-/// The start of an answer frame. One part of the worker's answer follows.
+/// The start of an answer frame. Consecutive parts of the worker's answer follow.
 #[derive(Clone, Copy, FromBytes, IntoBytes, KnownLayout, Immutable, Unaligned)]
 #[repr(C)]
 pub struct AnswerHeader {
     /// The slot that the answer belongs to.
     pub address: SlotAddress,
-    /// The index of the part.
+    /// The index of the first part.
     pub part_index: u8,
 }
 
@@ -91,9 +94,9 @@ pub struct BatchLayout {
 }
 
 impl BatchLayout {
+    const MAX_PART_COUNT: usize = u64::BITS as usize;
+
     /// Computes the sizes. `slice_answer_size` is the size of the answer from one slice.
-    ///
-    /// A worker of a pool answers with a whole share, in as many parts as its datagrams require.
     pub fn new(
         link_profile: &LinkProfile,
         settings: &OperatorSettings,
@@ -102,42 +105,118 @@ impl BatchLayout {
         let (format, assignment) = (link_profile.get_slot_format(), settings.get_assignment());
         let slot_count = settings.get_link_slot_count(link_profile);
         let keys_size = format.get_key_range(assignment.get_subtables(0)).len();
-        let (answer_size, part_count) = if assignment.is_pool() {
-            let max_part_size = get_max_body_size(settings.datagram_size) - size_of::<AnswerHeader>();
-            (format.get_share_size(), format.get_share_size().div_ceil(max_part_size))
+        let fit_frames = |frames: &[_]| Shape::fit_frames(settings.datagram_size, frames, 0);
+        let (answer_size, part_size, answer_shape) = if assignment.is_pool() {
+            let answer_size = format.get_share_size();
+            let (part_size, header_size) =
+                (answer_size.div_ceil(Self::MAX_PART_COUNT), FRAME_HEADER_SIZE + size_of::<AnswerHeader>());
+            // The status is not divisible, so it may also leave its own size unused.
+            let total_size =
+                2 * (FRAME_HEADER_SIZE + WorkerStatus::MAX_SIZE) + slot_count * (header_size + answer_size);
+            (
+                answer_size,
+                part_size,
+                Shape::fit_divisible_frames(settings.datagram_size, total_size, header_size + part_size),
+            )
         } else {
-            (slice_answer_size, 1)
+            let answer_frames = (size_of::<AnswerHeader>() + slice_answer_size, slot_count);
+            (slice_answer_size, slice_answer_size, fit_frames(&[(WorkerStatus::MAX_SIZE, 1), answer_frames]))
         };
-        let part_size = answer_size.div_ceil(part_count);
-        let fit_frames =
-            |frames: &[_]| Shape::fit_frames(settings.datagram_size, frames, 0).map_err(ConfigError::from_cause);
-        let answer_frames = (size_of::<AnswerHeader>() + part_size, slot_count * part_count);
         Ok(Self {
             slot_count,
             keys_size,
             answer_size,
             part_size,
-            key_shape: fit_frames(&[(size_of::<KeyHeader>() + keys_size, slot_count)])?,
-            answer_shape: fit_frames(&[(WorkerStatus::MAX_SIZE, 1), answer_frames])?,
+            key_shape: fit_frames(&[(size_of::<KeyHeader>() + keys_size, slot_count)])
+                .map_err(ConfigError::from_cause)?,
+            answer_shape: answer_shape.map_err(ConfigError::from_cause)?,
         })
     }
 
-    /// Returns the parts of an answer.
-    pub fn get_part_count(&self) -> usize {
-        self.answer_size.div_ceil(self.part_size)
+    /// Returns a bit for each part in the `size` bytes from the part at `part_index`. `size` is positive.
+    pub fn get_part_mask(&self, part_index: u8, size: usize) -> u64 {
+        u64::MAX >> (Self::MAX_PART_COUNT - size.div_ceil(self.part_size)) << part_index
     }
 
-    /// Appends the frames of a worker's `answer` for the slot at `address`.
-    pub fn write_answer(&self, writer: &mut FrameWriter<'_>, address: SlotAddress, answer: &[u8]) {
-        for (part_index, part) in (0..).zip(answer.chunks(self.part_size)) {
-            push_frame(writer, AnswerHeader::KIND, &AnswerHeader { address, part_index }, part);
+    /// Appends the frames of a worker's `answer` for the slot at `address`. Each has as many parts as its datagram holds.
+    pub fn write_answer(&self, writer: &mut FrameWriter<'_>, address: SlotAddress, mut answer: &[u8]) {
+        let mut header = AnswerHeader { address, part_index: 0 };
+        while !answer.is_empty() {
+            let max_size = writer.get_max_next_size(size_of_val(&header) + self.part_size.min(answer.len()));
+            let room = max_size.map(|size| size - size_of_val(&header)).filter(|&room| room < answer.len());
+            let parts;
+            (parts, answer) = answer.split_at(room.map_or(answer.len(), |room| room - room % self.part_size));
+            push_frame(writer, AnswerHeader::KIND, &header, parts);
+            header.part_index += (parts.len() / self.part_size) as u8;
         }
     }
 
-    /// Splits the body of an answer frame, or returns `None` if its part has the wrong index or size.
+    /// Splits the body of an answer frame, or returns `None` unless it has one or more whole parts of an answer.
     pub fn parse_answer<'a>(&self, body: &'a [u8]) -> Option<(&'a AnswerHeader, &'a [u8])> {
-        let (header, part) = AnswerHeader::ref_from_prefix(body).ok()?;
+        let (header, parts) = AnswerHeader::ref_from_prefix(body).ok()?;
         let remaining_size = self.answer_size.checked_sub(usize::from(header.part_index) * self.part_size)?;
-        (!part.is_empty() && part.len() == remaining_size.min(self.part_size)).then_some((header, part))
+        let is_whole = parts.len() == remaining_size || parts.len().is_multiple_of(self.part_size);
+        ((1..=remaining_size).contains(&parts.len()) && is_whole).then_some((header, parts))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use blindlist_link::PlaintextTick;
+    use blindlist_runtime::{Random, SeededRandom};
+    use zerocopy::FromZeros;
+
+    use super::*;
+    use crate::{DeploymentSpec, Profile};
+
+    #[test]
+    fn full_tick_of_a_pool_fits_beside_a_handshake_and_fills_its_datagrams() {
+        let mut random = SeededRandom::new(1);
+        let mut spec = DeploymentSpec::new(Profile::Fleet, 1000).unwrap();
+        for _ in 0..300 {
+            let (stripe_count, max_depth) = ([1, 4][random.next_below(2) as usize], 10 + random.next_below(17) as u32);
+            let link_profile = LinkProfile { stripe_count, max_depth, ..spec.create_link_profile() };
+            spec.settings.leases_per_group = 1 + random.next_below(60_000) as u32;
+            spec.settings.datagram_size = 600 + random.next_below(2000) as usize;
+            let layout = BatchLayout::new(&link_profile, &spec.settings, 0).unwrap();
+            let mut answers = vec![0; layout.slot_count * layout.answer_size];
+            random.fill_bytes(&mut answers);
+            let tick = PlaintextTick::new(layout.answer_shape, |writer| {
+                // A frame stands for the handshake message. The largest one has 321 bytes.
+                writer.push(1, random.next_below(319) as usize).unwrap();
+                writer.push(1, WorkerStatus::MAX_SIZE).unwrap();
+                for (index, answer) in (0..).zip(answers.chunks(layout.answer_size)) {
+                    layout.write_answer(
+                        writer,
+                        SlotAddress { sequence: U32::new(index), ..FromZeros::new_zeroed() },
+                        answer,
+                    );
+                }
+            });
+            let (mut received, mut masks) = (vec![0; answers.len()], vec![0; layout.slot_count]);
+            for (_, body) in tick.iter_datagrams().flatten().skip(2) {
+                let (header, parts) = layout.parse_answer(body).unwrap();
+                let (index, offset) =
+                    (header.address.sequence.get() as usize, usize::from(header.part_index) * layout.part_size);
+                received[index * layout.answer_size + offset..][..parts.len()].copy_from_slice(parts);
+                masks[index] ^= layout.get_part_mask(header.part_index, parts.len());
+            }
+            let whole_mask = layout.get_part_mask(0, layout.answer_size);
+            assert!(received == answers && masks.iter().all(|&mask| mask == whole_mask), "{layout:?}");
+            assert!(layout.answer_shape.get_total_size() < answers.len() * 5 / 4 + 1000, "{layout:?}");
+        }
+    }
+
+    #[test]
+    fn answer_frame_must_hold_whole_parts_within_the_answer() {
+        let spec = DeploymentSpec::new(Profile::Fleet, 1000).unwrap();
+        let layout = BatchLayout::new(&spec.create_link_profile(), &spec.settings, 0).unwrap();
+        let layout = BatchLayout { answer_size: 100, part_size: 16, ..layout };
+        let is_valid = |&(part_index, size): &(u8, usize)| {
+            let header = AnswerHeader { part_index, ..FromZeros::new_zeroed() };
+            layout.parse_answer(&[header.as_bytes(), &vec![0; size]].concat()).is_some()
+        };
+        assert!([(0, 100), (0, 16), (0, 96), (2, 32), (5, 20), (6, 4)].iter().all(is_valid));
+        assert!(![(0, 0), (0, 17), (0, 112), (1, 100), (6, 16), (7, 4), (255, 16)].iter().any(is_valid));
     }
 }

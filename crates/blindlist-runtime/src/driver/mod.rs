@@ -1,8 +1,9 @@
-//! Runs a [`Node`] on UDP sockets, on one thread.
+//! Runs a [`Node`] on UDP sockets. One thread calls its handlers, and others may send for it.
 
 mod local_addresses;
 mod receive;
 mod send;
+mod send_threads;
 mod socket;
 
 use std::io;
@@ -21,6 +22,7 @@ use rustix::time::{ClockId, Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTim
 
 use self::receive::{MESSAGES_PER_RECEIVE, ReceiveBuffers};
 use self::send::{SendBatch, Sender};
+use self::send_threads::SendThreads;
 use self::socket::Socket;
 use crate::clock::{convert_to_timespec, read_time};
 use crate::{DriverCounters, MAX_DATAGRAM_SIZE, Node, PartitionSwitch, SocketIndex, Time, read_clock};
@@ -47,6 +49,7 @@ pub struct Driver {
     timer_expiry: Time,
     receive_buffers: ReceiveBuffers,
     send_batch: SendBatch,
+    send_threads: SendThreads,
     can_coalesce: bool,
     coalescing_end: Time,
     last_receive_time: Time,
@@ -64,9 +67,10 @@ impl Driver {
         let timer = rustix::time::timerfd_create(TimerfdClockId::Boottime, TimerfdFlags::CLOEXEC)?;
         epoll::add(&epoll, &timer, epoll::EventData::new_u64(TIMER_TOKEN), epoll::EventFlags::IN)?;
         for (index, socket) in sockets.iter().enumerate() {
-            epoll::add(&epoll, &socket.udp, epoll::EventData::new_u64(index as u64), epoll::EventFlags::IN)?;
+            epoll::add(&epoll, &socket.shared.udp, epoll::EventData::new_u64(index as u64), epoll::EventFlags::IN)?;
         }
         let can_coalesce = sockets.iter().all(|socket| socket.receive_buffer_size >= MIN_COALESCING_BUFFER_SIZE);
+        let counters = Arc::<DriverCounters>::default();
         Ok(Self {
             node_indices: (0..sockets.len()).collect(),
             sockets,
@@ -81,7 +85,8 @@ impl Driver {
             last_receive_time: Time(0),
             has_backlog: false,
             last_timeout_time: Time::MAX,
-            counters: Arc::default(),
+            send_threads: SendThreads::new(Arc::clone(&counters)),
+            counters,
             partition: PartitionSwitch::default(),
         })
     }
@@ -93,13 +98,21 @@ impl Driver {
         let queue = self.sockets[socket].bind_low_priority_socket(priority_mask)?;
         epoll::add(
             &self.epoll,
-            &queue.udp,
+            &queue.shared.udp,
             epoll::EventData::new_u64(self.sockets.len() as u64),
             epoll::EventFlags::IN,
         )?;
         self.sockets.push(queue);
         self.node_indices.push(socket);
         Ok(())
+    }
+
+    /// Lets up to `thread_count` further threads send large batches. The default is 0.
+    ///
+    /// The datagrams of one [`allocate_datagrams`](crate::Transmit::allocate_datagrams) call keep their order, but may
+    /// then overtake those of an earlier call.
+    pub fn set_max_send_threads(&mut self, thread_count: usize) {
+        self.send_threads.max_thread_count = thread_count;
     }
 
     /// Returns the bound addresses, by socket index.
@@ -157,7 +170,8 @@ impl Driver {
             self.last_timeout_time = now.time;
             let mut sender = Sender {
                 batch: &mut self.send_batch,
-                sockets: &mut self.sockets,
+                sockets: &self.sockets,
+                threads: &mut self.send_threads,
                 counters: &self.counters,
                 partition: &self.partition,
             };

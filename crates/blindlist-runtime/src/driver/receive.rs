@@ -10,7 +10,7 @@ use nix::sys::socket::{ControlMessageOwned, MsgFlags, MultiHeaders, SockaddrStor
 use super::DriverCounters;
 use super::local_addresses::{LocalAddresses, unmap_address};
 use super::socket::Socket;
-use crate::{Node, SocketIndex, read_clock};
+use crate::{Node, PREFETCH_COUNT, SocketIndex, read_clock};
 
 pub(super) const MESSAGES_PER_RECEIVE: usize = 16;
 /// Holds any UDP payload, so no message is truncated.
@@ -45,7 +45,8 @@ impl ReceiveBuffers {
         let mut slices: Vec<_> =
             self.bytes.chunks_mut(MESSAGE_CAPACITY).map(|chunk| [IoSliceMut::new(chunk)]).collect();
         // No error of an unconnected UDP socket persists, so each one counts as an empty queue.
-        let Ok(results) = recvmmsg(socket.udp.as_raw_fd(), &mut headers, &mut slices, MsgFlags::empty(), None) else {
+        let Ok(results) = recvmmsg(socket.shared.udp.as_raw_fd(), &mut headers, &mut slices, MsgFlags::empty(), None)
+        else {
             return 0;
         };
         for (buffer_index, result) in results.enumerate() {
@@ -79,19 +80,19 @@ impl ReceiveBuffers {
         local_addresses: &mut LocalAddresses,
         counters: &DriverCounters,
     ) {
-        let (mut datagram_count, mut byte_count) = (0, 0);
+        let (mut datagrams, mut byte_count) = (Vec::with_capacity(self.messages.len()), 0);
+        let is_reply_socket = node.get_reply_socket() == Some(socket);
+        let mut buffers = self.bytes.chunks_mut(MESSAGE_CAPACITY).enumerate();
         for message in &self.messages {
-            let now = read_clock();
-            let local_ip = message.local_ip.filter(|_| node.get_reply_socket() == Some(socket));
+            let Some((_, buffer)) = buffers.find(|(index, _)| *index == message.buffer_index) else { break };
+            let local_ip = message.local_ip.filter(|_| is_reply_socket);
             let source = local_ip.map_or(message.source, |ip| local_addresses.encode_peer(message.source, ip));
-            let bytes = &mut self.bytes[message.buffer_index * MESSAGE_CAPACITY..][..message.size];
-            for datagram in bytes.chunks_mut(message.segment_size.max(1)) {
-                node.handle_datagram(now, socket, source, datagram);
-                datagram_count += 1;
-            }
+            datagrams
+                .extend(buffer[..message.size].chunks_mut(message.segment_size.max(1)).map(|bytes| (source, bytes)));
             byte_count += message.size as u64;
         }
-        counters.received_datagrams.fetch_add(datagram_count, Relaxed);
+        datagrams.chunks_mut(PREFETCH_COUNT).for_each(|chunk| node.handle_datagrams(read_clock(), socket, chunk));
+        counters.received_datagrams.fetch_add(datagrams.len() as u64, Relaxed);
         counters.received_bytes.fetch_add(byte_count, Relaxed);
     }
 }

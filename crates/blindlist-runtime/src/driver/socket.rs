@@ -2,6 +2,8 @@
 
 use std::io;
 use std::net::{SocketAddr, UdpSocket};
+use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
 
 use nix::sys::socket::{setsockopt, sockopt};
 use rustix::net::sockopt::{self as options, Ipv4PathMtuDiscovery};
@@ -14,17 +16,21 @@ const BUFFER_SIZE: usize = 64 << 20;
 /// Holds about 7,000 hellos. A longer queue would hold mostly repetitions.
 const LOW_PRIORITY_BUFFER_SIZE: usize = 8 << 20;
 
-pub(super) struct Socket {
+/// The part of a socket that the send threads use too.
+pub(super) struct SendSocket {
     /// Unconnected and without `IP_RECVERR`, so the kernel reports no ICMP error to it.
     pub udp: UdpSocket,
+    /// Datagrams of at least this size are sent without segmentation offload, because it has failed for them.
+    pub min_unsegmented_size: AtomicUsize,
+}
+
+pub(super) struct Socket {
+    pub shared: Arc<SendSocket>,
     pub address: SocketAddr,
     pub local_addresses: LocalAddresses,
     pub receive_buffer_size: usize,
     /// The kernel's cumulative drop count at the last receive.
     pub drop_count: u32,
-    /// Datagrams of at least this size are sent without segmentation offload, because it has failed for them.
-    pub min_unsegmented_size: usize,
-    segment_size: usize,
 }
 
 impl Socket {
@@ -35,7 +41,7 @@ impl Socket {
     /// Returns a second socket at this address, which gets the datagrams whose first byte has no bit of `priority_mask`.
     pub fn bind_low_priority_socket(&self, priority_mask: u8) -> io::Result<Self> {
         // The first bind was exclusive, so a second process still finds the address in use.
-        setsockopt(&self.udp, sockopt::ReusePort, &true)?;
+        setsockopt(&self.shared.udp, sockopt::ReusePort, &true)?;
         let socket = Self::bind_with_options(self.address, true, LOW_PRIORITY_BUFFER_SIZE)?;
         // The program returns the index of the socket, in the order of their binds.
         let mut instructions = [
@@ -46,7 +52,7 @@ impl Socket {
         ]
         .map(|(code, jf, k)| libc::sock_filter { code: code as u16, jt: 0, jf, k });
         let program = libc::sock_fprog { len: instructions.len() as u16, filter: instructions.as_mut_ptr() };
-        setsockopt(&self.udp, sockopt::AttachReusePortCbpf, &program)?;
+        setsockopt(&self.shared.udp, sockopt::AttachReusePortCbpf, &program)?;
         Ok(socket)
     }
 
@@ -74,23 +80,13 @@ impl Socket {
         let _ = setsockopt(&udp, sockopt::UdpGroSegment, &true);
         let _ = setsockopt(&udp, sockopt::RxqOvfl, &1);
         let has_segmentation = setsockopt(&udp, sockopt::UdpGsoSegment, &0).is_ok();
+        let min_unsegmented_size = AtomicUsize::new(if has_segmentation { usize::MAX } else { 0 });
         Ok(Self {
             address: udp.local_addr()?,
             receive_buffer_size: options::socket_recv_buffer_size(&udp)?,
-            udp,
+            shared: Arc::new(SendSocket { udp, min_unsegmented_size }),
             local_addresses: LocalAddresses::default(),
             drop_count: 0,
-            min_unsegmented_size: if has_segmentation { usize::MAX } else { 0 },
-            segment_size: 0,
         })
-    }
-
-    /// Makes the kernel split each following message into datagrams of `segment_size` bytes, or not at all if it is 0.
-    pub fn set_segment_size(&mut self, segment_size: usize) -> io::Result<()> {
-        if segment_size != self.segment_size {
-            setsockopt(&self.udp, sockopt::UdpGsoSegment, &(segment_size as i32))?;
-            self.segment_size = segment_size;
-        }
-        Ok(())
     }
 }

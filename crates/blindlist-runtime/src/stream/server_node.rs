@@ -8,7 +8,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use super::listener::{Listener, OutgoingTick, Queues, STREAM_FLOW_INFO, StreamLimits};
-use crate::{ExitReason, Node, Now, PartitionSwitch, SocketIndex, Time, Transmit, read_clock};
+use crate::{ExitReason, Node, Now, PartitionSwitch, ReceivedDatagram, SocketIndex, Time, Transmit, read_clock};
 
 /// While there are streams, their datagrams are collected at this interval and before each of the node's deadlines.
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
@@ -55,6 +55,10 @@ impl<N> StreamNode<N> {
 impl<N: Node> Node for StreamNode<N> {
     fn handle_datagram(&mut self, now: Now, socket: SocketIndex, source: SocketAddr, datagram: &mut [u8]) {
         self.node.handle_datagram(now, socket, source, datagram);
+    }
+
+    fn handle_datagrams(&mut self, now: Now, socket: SocketIndex, datagrams: &mut [ReceivedDatagram<'_>]) {
+        self.node.handle_datagrams(now, socket, datagrams);
     }
 
     fn handle_timeout(&mut self, mut now: Now, output: &mut dyn Transmit) {

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use blindlist_protocol::messages::client::{TagKey, Ticket};
 use blindlist_protocol::{ByteArray, SecretKey, encode, encode_into};
-use blindlist_runtime::{Now, Random, Time};
+use blindlist_runtime::{Now, Random, Time, prefetch_value};
 use subtle::ConstantTimeEq;
 
 use super::address_limit::{AddressLimit, ClientAddress};
@@ -107,6 +107,10 @@ impl LeaseTable {
 
     pub fn get_holder(&self, lease_index: u32) -> Option<Holder> {
         *self.holders.get(lease_index as usize)?
+    }
+
+    pub fn prefetch_holder(&self, lease_index: u32) {
+        self.holders.get(lease_index as usize).inspect(|holder| prefetch_value(*holder));
     }
 
     /// Decides on the lease of a session that holds `current` and presents `ticket`.

@@ -29,11 +29,11 @@ use blindlist_protocol::messages::client::{ClientLayout, RequestHeader, SlotHead
 use blindlist_protocol::messages::control::{ControlShapes, FreshnessGrant, FreshnessRequest, WorkerStatus};
 use blindlist_protocol::messages::keys::KeyFragmentHeader;
 use blindlist_protocol::{ConfigError, NodeConfig, NodeSecret, Role, STORE_COUNT};
-use blindlist_runtime::{Node, Now, SocketIndex, Time, Transmit};
+use blindlist_runtime::{Node, Now, ReceivedDatagram, SocketIndex, Time, Transmit};
 use zerocopy::FromBytes;
 
 use self::address_limit::ClientAddress;
-use self::clients::ClientSet;
+use self::clients::{ClientSet, IndexList};
 use self::directories::{Directories, load_directories};
 use self::lease_limit::LeaseLimit;
 use self::leases::LeaseTable;
@@ -260,14 +260,26 @@ impl Frontend {
 
 impl Node for Frontend {
     fn handle_datagram(&mut self, now: Now, socket: SocketIndex, source: SocketAddr, datagram: &mut [u8]) {
+        self.handle_datagrams(now, socket, &mut [(source, datagram)]);
+    }
+
+    fn handle_datagrams(&mut self, now: Now, socket: SocketIndex, datagrams: &mut [ReceivedDatagram<'_>]) {
         if socket == PUBLIC_SOCKET {
-            self.handle_client_datagram(now, source, datagram);
-        } else if let Some((peer_index, frames)) = self.links.peers.handle_datagram(now, source, datagram) {
-            let peer = self.links.find_peer(peer_index);
-            for (kind, body) in frames {
-                let result = self.handle_peer_frame(now.time, peer, kind, body);
-                self.counters.malformed_frames += u64::from(result.is_err());
-            }
+            let indices = datagrams.iter().filter_map(|(_, datagram)| self.listener.find_session_index(datagram));
+            let session_indices = IndexList::from_iter(indices);
+            self.listener.prefetch_sessions(&session_indices);
+            self.clients.prefetch_for_requests(&session_indices);
+            datagrams.iter_mut().for_each(|(source, datagram)| self.handle_client_datagram(now, *source, datagram));
+            return;
+        }
+        let opened = self.links.open_datagrams(now, datagrams);
+        let mut lease_indices =
+            IndexList::from_iter(opened.iter_addresses(AnswerHeader::KIND).map(|address| address.lease_index.get()));
+        lease_indices.dedup();
+        self.clients.prefetch_for_answers(&lease_indices);
+        for (peer, kind, body) in opened.iter_frames() {
+            let result = self.handle_peer_frame(now.time, peer, kind, body);
+            self.counters.malformed_frames += u64::from(result.is_err());
         }
     }
 

@@ -7,7 +7,7 @@ use blindlist_protocol::messages::batch::SlotAddress;
 use blindlist_protocol::messages::client::{Admission, ListedVersion, ResponseStatus};
 use blindlist_protocol::messages::fragments::FragmentHeader;
 use blindlist_protocol::{ProfileListing, decode};
-use blindlist_runtime::Now;
+use blindlist_runtime::{Now, PREFETCH_COUNT};
 
 use super::Frontend;
 use super::requests::DueSlot;
@@ -30,7 +30,13 @@ impl Frontend {
         for reply_tick in first_tick..=tick {
             // A session may leave the list, and the last one then takes its position.
             for position in (0..self.clients.replies.get_sessions(reply_tick).len()).rev() {
-                let session_index = self.clients.replies.get_sessions(reply_tick)[position];
+                let session_indices = self.clients.replies.get_sessions(reply_tick);
+                let session_index = session_indices[position];
+                if (position + 1).is_multiple_of(PREFETCH_COUNT) {
+                    let next_indices = &session_indices[position + 1 - PREFETCH_COUNT..=position];
+                    self.listener.prefetch_sessions(next_indices);
+                    self.clients.prefetch_for_responses(next_indices);
+                }
                 if self.clients.begin_response(session_index, reply_tick, &self.workers, &mut buffers.due_slots) {
                     buffers.due_slots.iter().filter(|due| due.slot.is_served).for_each(|due| self.record_margin(due));
                     self.send_to_client(now, session_index, &versions, buffers);

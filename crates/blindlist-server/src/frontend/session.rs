@@ -3,7 +3,7 @@
 use std::num::NonZeroU64;
 
 use blindlist_link::SessionId;
-use blindlist_runtime::Time;
+use blindlist_runtime::{Time, pop_and_prefetch, prefetch_value};
 
 use super::address_limit::ClientAddress;
 use super::phases::Phase;
@@ -65,6 +65,8 @@ impl ClientSession {
 
     /// Returns the pending requests, which are taken from `buffers` if the session has none.
     pub fn get_or_create_pending(&mut self, buffers: &mut FreeBuffers) -> &mut PendingRequests {
-        self.pending.get_or_insert_with(|| buffers.pending_requests.pop().unwrap_or_default())
+        self.pending.get_or_insert_with(|| {
+            pop_and_prefetch(&mut buffers.pending_requests, |pending| prefetch_value(&**pending)).unwrap_or_default()
+        })
     }
 }

@@ -8,6 +8,7 @@
 //! A worker evaluates one key for each owner tag. Each member charges the session's rate also for the answers with
 //! its owner tag, so the requests to both members share one rate.
 
+use aws_lc_rs::aead::{AES_256_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
 use blindlist_protocol::messages::batch::SlotAddress;
 use blindlist_protocol::messages::client::SlotHeader;
 use blindlist_protocol::{SecretKey, encode};
@@ -17,12 +18,18 @@ use zerocopy::IntoBytes;
 pub(super) struct SlotTagger {
     owner_key: [u8; 32],
     keys_key: [u8; 32],
+    compression_key: LessSafeKey,
 }
 
 impl SlotTagger {
     pub fn new(ticket_key: &SecretKey, group_index: usize) -> Self {
         let derive_key = |context| blake3::derive_key(context, &encode(&(ticket_key, group_index)));
-        Self { owner_key: derive_key("blindlist slot owner tag v1"), keys_key: derive_key("blindlist slot key tag v1") }
+        let compression_key = UnboundKey::new(&AES_256_GCM, &derive_key("blindlist slot key compression v1"));
+        Self {
+            owner_key: derive_key("blindlist slot owner tag v1"),
+            keys_key: derive_key("blindlist slot key tag v2"),
+            compression_key: LessSafeKey::new(compression_key.expect("AES-256 keys have 32 bytes")),
+        }
     }
 
     /// Returns the address of the slot with `header` and `keys` from the holder of `ticket_id`.
@@ -35,9 +42,7 @@ impl SlotTagger {
     ) -> SlotAddress {
         let address = SlotAddress {
             owner_tag: [0; 8],
-            key_tag: truncate_hash(
-                blake3::Hasher::new_keyed(&self.keys_key).update(header.as_bytes()).update(keys).finalize(),
-            ),
+            key_tag: self.compute_key_tag(header, keys),
             lease_index: lease_index.into(),
             sequence: header.sequence,
             slot_index: header.slot_index,
@@ -50,6 +55,18 @@ impl SlotTagger {
         address.owner_tag == self.compute_owner_tag(ticket_id, address)
     }
 
+    /// A universal hash followed by a PRF, which is a PRF. BLAKE3 alone would need six sequential compressions.
+    fn compute_key_tag(&self, header: &SlotHeader, keys: &[u8]) -> [u8; 8] {
+        // With a fixed nonce, GMAC is GHASH plus a constant. Its value is never revealed.
+        let nonce = Nonce::assume_unique_for_key([0; 12]);
+        let digest = self.compression_key.seal_in_place_separate_tag(nonce, Aad::from(keys), &mut []);
+        let mut input = [0; size_of::<SlotHeader>() + 16];
+        let (header_bytes, digest_bytes) = input.split_at_mut(size_of::<SlotHeader>());
+        header_bytes.copy_from_slice(header.as_bytes());
+        digest_bytes.copy_from_slice(digest.expect("the keys are below AES-GCM's size limit").as_ref());
+        truncate_hash(blake3::keyed_hash(&self.keys_key, &input))
+    }
+
     fn compute_owner_tag(&self, ticket_id: [u8; 8], address: &SlotAddress) -> [u8; 8] {
         // The ticket ID takes the place of the key tag, so that one short hash covers it and the last three fields.
         let input = SlotAddress { key_tag: ticket_id, ..*address };
@@ -59,4 +76,29 @@ impl SlotTagger {
 
 fn truncate_hash(hash: blake3::Hash) -> [u8; 8] {
     std::array::from_fn(|index| hash.as_bytes()[index])
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use blindlist_runtime::SeededRandom;
+    use zerocopy::FromBytes;
+
+    use super::*;
+
+    #[test]
+    fn key_tag_depends_on_the_group_and_on_every_bit_of_the_header_and_the_keys() {
+        let ticket_key = SecretKey::generate(&mut SeededRandom::new(1));
+        let [tagger, partner, other] = [0, 0, 1].map(|group_index| SlotTagger::new(&ticket_key, group_index));
+        let mut tags = BTreeSet::new();
+        for bit_index in 0..8 * 400 {
+            let mut body = [0; 400];
+            body[bit_index / 8] = 1 << (bit_index % 8);
+            let (header, keys) = SlotHeader::ref_from_prefix(&body).unwrap();
+            let tag = tagger.compute_key_tag(header, keys);
+            assert_eq!(tag, partner.compute_key_tag(header, keys));
+            assert!(tags.insert(tag) && tags.insert(other.compute_key_tag(header, keys)), "bit_index={bit_index}");
+        }
+    }
 }

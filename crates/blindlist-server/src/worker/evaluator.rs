@@ -1,12 +1,13 @@
 //! The path of a key through a worker: de-duplication, the hand-over to the scan job and the answer queues.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use blindlist_dpf::get_key_size;
-use blindlist_protocol::messages::batch::{BatchLayout, KeyHeader};
+use blindlist_link::UniformKeyMap;
+use blindlist_protocol::messages::batch::{BatchLayout, KeyHeader, SlotAddress};
 use blindlist_protocol::{ConfigError, LinkProfile, OperatorSettings, SlotFormat, VersionKey};
 use blindlist_runtime::{Executor, Time};
 use blindlist_scan::{Backend, Coding, SliceSpec};
@@ -62,7 +63,7 @@ pub(super) struct Evaluator {
     /// The group index of each frontend, by its node index.
     group_indices: BTreeMap<usize, usize>,
     /// The key tag of each owner tag in the current and the previous `reply_timeout`, so that a slot is evaluated once.
-    seen_tags: [HashMap<[u8; 8], [u8; 8]>; 2],
+    seen_tags: [UniformKeyMap<[u8; 8], [u8; 8]>; 2],
     next_tag_rotation: Time,
     max_backlog_ticks: usize,
     batch_interval: Duration,
@@ -129,6 +130,15 @@ impl Evaluator {
         self.job.count_active_queries()[0]
     }
 
+    /// Loads the entries for the keys with `addresses` into the cache. In this short loop their cache misses overlap.
+    pub fn prefetch_tags<'a>(&self, addresses: impl Iterator<Item = &'a SlotAddress>) {
+        addresses.for_each(|address| _ = std::hint::black_box(self.find_key_tag(address)));
+    }
+
+    fn find_key_tag(&self, address: &SlotAddress) -> Option<[u8; 8]> {
+        self.seen_tags.iter().find_map(|seen_tags| seen_tags.get(&address.owner_tag)).copied()
+    }
+
     /// Handles the `body` of a key frame from the frontend with the node index `frontend_index`.
     pub fn handle_key<'a>(
         &mut self,
@@ -151,8 +161,8 @@ impl Evaluator {
             return Ok(());
         };
         let address = header.address;
-        if let Some(key_tag) = self.seen_tags.iter().find_map(|seen_tags| seen_tags.get(&address.owner_tag)) {
-            self.counters.conflicting += u64::from(*key_tag != address.key_tag);
+        if let Some(key_tag) = self.find_key_tag(&address) {
+            self.counters.conflicting += u64::from(key_tag != address.key_tag);
             return Ok(());
         }
         self.seen_tags[0].insert(address.owner_tag, address.key_tag);
@@ -213,11 +223,7 @@ impl Evaluator {
     /// Returns the layout of the link to the frontend with the node index `frontend_index`, and the answers for one tick.
     ///
     /// Old answers are dropped first, so that a worker is useful again soon after a pause.
-    pub fn take_answers(
-        &mut self,
-        now: Time,
-        frontend_index: usize,
-    ) -> (BatchLayout, impl Iterator<Item = Arc<Answer>>) {
+    pub fn take_answers(&mut self, now: Time, frontend_index: usize) -> (BatchLayout, Vec<Arc<Answer>>) {
         let group = self.groups.get_mut(&self.group_indices[&frontend_index]).expect("every frontend has a group");
         let member_index = group.queues.partition_point(|(index, _)| *index < frontend_index);
         let (answers, slot_count) = (&mut group.queues[member_index].1, group.layout.slot_count);
@@ -227,7 +233,7 @@ impl Evaluator {
         if member_index == 0 {
             self.counters.expired += (count - answers.len()) as u64;
         }
-        (group.layout, answers.drain(..answers.len().min(slot_count)))
+        (group.layout, answers.drain(..answers.len().min(slot_count)).collect())
     }
 }
 

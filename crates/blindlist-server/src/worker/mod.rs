@@ -27,7 +27,9 @@ use blindlist_protocol::messages::batch::KeyHeader;
 use blindlist_protocol::messages::control::{ControlShapes, SliceAssignment, WorkerStatus};
 use blindlist_protocol::messages::keys::KeyFragmentHeader;
 use blindlist_protocol::{ConfigError, NodeConfig, NodeSecret, Role, STORE_COUNT};
-use blindlist_runtime::{Executor, Node, Now, SocketIndex, Time, Transmit};
+use blindlist_runtime::{
+    Executor, Node, Now, PREFETCH_COUNT, ReceivedDatagram, SocketIndex, Time, Transmit, prefetch_buffer,
+};
 use blindlist_scan::{Backend, Scanner};
 use serde::{Deserialize, Serialize};
 
@@ -211,15 +213,18 @@ impl Worker {
 
     /// Sends the ticks that are due on the links to frontends.
     fn send_answers(&mut self, now: Now, output: &mut dyn Transmit) {
-        let mut status = self.create_status_frame();
-        let weight = status.speed;
+        let status = self.create_status_frame();
         while let Some(frontend_index) = self.links.batch_timers.poll_link(now.time) {
             let (layout, answers) = self.evaluator.take_answers(now.time, frontend_index);
             // A frontend whose keys do not arrive would otherwise keep sending them here.
-            status.speed = if self.links.is_silent(frontend_index, now) { 0 } else { weight };
-            self.links.send_batch_tick(now, frontend_index, output, |writer| {
+            let speed = if self.links.is_silent(frontend_index, now) { 0 } else { status.speed };
+            let status = WorkerStatus { speed, ..status.clone() };
+            self.links.submit_batch_tick(now, frontend_index, output, move |writer| {
                 status.write_frame(writer);
-                answers.for_each(|answer| layout.write_answer(writer, answer.destination.address, &answer.bytes));
+                for (index, answer) in answers.iter().enumerate() {
+                    answers.get(index + PREFETCH_COUNT / 2).inspect(|later| prefetch_buffer(&later.bytes));
+                    layout.write_answer(writer, answer.destination.address, &answer.bytes);
+                }
             });
         }
     }
@@ -232,13 +237,15 @@ fn get_turn_position(config: &NodeConfig) -> Result<f64, ConfigError> {
 }
 
 impl Node for Worker {
-    fn handle_datagram(&mut self, now: Now, _socket: SocketIndex, source: SocketAddr, datagram: &mut [u8]) {
-        let Some((peer_index, frames)) = self.links.peers.handle_datagram(now, source, datagram) else { return };
-        let peer = self.links.find_peer(peer_index);
-        for (kind, body) in frames {
-            if self.handle_frame(now.time, peer, kind, body).is_err() {
-                self.malformed_frame_count += 1;
-            }
+    fn handle_datagram(&mut self, now: Now, socket: SocketIndex, source: SocketAddr, datagram: &mut [u8]) {
+        self.handle_datagrams(now, socket, &mut [(source, datagram)]);
+    }
+
+    fn handle_datagrams(&mut self, now: Now, _socket: SocketIndex, datagrams: &mut [ReceivedDatagram<'_>]) {
+        let opened = self.links.open_datagrams(now, datagrams);
+        self.evaluator.prefetch_tags(opened.iter_addresses(KeyHeader::KIND));
+        for (peer, kind, body) in opened.iter_frames() {
+            self.malformed_frame_count += u64::from(self.handle_frame(now.time, peer, kind, body).is_err());
         }
     }
 

@@ -37,7 +37,8 @@ impl From<NodeArguments> for WorkerArguments {
 }
 
 pub fn run_worker(arguments: WorkerArguments) -> Result<()> {
-    let (process, resources) = NodeProcess::open(arguments.node, Role::Worker)?;
+    let (mut process, resources) = NodeProcess::open(arguments.node, Role::Worker)?;
+    process.service.enable_send_threads();
     let section = process.loaded.file.worker.clone().unwrap_or_default();
     let backend = select_backend(section.backend.as_deref())?;
     let thread_count = arguments.threads.or(section.threads).map_or_else(count_cpus, NonZeroUsize::get);
@@ -90,6 +91,7 @@ impl ManagedNode for Worker {
 pub fn run_frontend(arguments: NodeArguments) -> Result<()> {
     let (mut process, resources) = NodeProcess::open(arguments, Role::Frontend)?;
     process.service.add_low_priority_queue(Frontend::PUBLIC_SOCKET, blindlist_link::FLAG_SEALED);
+    process.service.enable_send_threads();
     let frontend = Frontend::new(&process.loaded.config, process.loaded.secret.clone(), resources, read_clock())?;
     let (link_profile, settings) = (process.trust.link_profile(), &process.loaded.config.get_topology()?.settings);
     let requests_per_second = 1000_usize.div_ceil(link_profile.request_interval_ms as usize);

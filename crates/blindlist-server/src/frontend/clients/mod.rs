@@ -1,6 +1,7 @@
 //! The sessions of a frontend: their creation, replacement, timeout and eviction.
 
 mod admission;
+mod prefetch;
 mod slots;
 
 use std::collections::VecDeque;
@@ -11,6 +12,7 @@ use blindlist_link::SessionId;
 use blindlist_protocol::{LinkProfile, OperatorSettings};
 use blindlist_runtime::Time;
 
+pub(super) use self::prefetch::IndexList;
 use super::address_limit::ClientAddress;
 use super::leases::LeaseTable;
 use super::phases::PhaseTable;

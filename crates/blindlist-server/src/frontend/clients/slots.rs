@@ -6,8 +6,9 @@ use blindlist_protocol::VersionKey;
 use blindlist_protocol::messages::batch::{KeyHeader, SlotAddress};
 use blindlist_protocol::messages::client::SlotHeader;
 use blindlist_protocol::messages::is_sequence_after;
-use blindlist_runtime::Time;
+use blindlist_runtime::{PREFETCH_COUNT, Time};
 
+use super::prefetch::{IndexList, prefetch_pending_requests};
 use super::{ClientSet, QueuedRequest};
 use crate::frontend::request_rate::{RateClass, compute_priority};
 use crate::frontend::requests::{DueSlot, PendingRequests, Request, Slot};
@@ -139,6 +140,10 @@ impl ClientSet {
         }
         let mut batch = Vec::with_capacity(self.batch_slot_count.min(self.forward_queue.len() * self.slot_count));
         while let Some(&QueuedRequest { session_index, sequence }) = self.forward_queue.front() {
+            if self.forward_queue.len().is_multiple_of(PREFETCH_COUNT) {
+                let indices = self.forward_queue.iter().take(PREFETCH_COUNT).map(|queued| queued.session_index);
+                prefetch_pending_requests(&self.sessions, &IndexList::from_iter(indices));
+            }
             if self.forward_request(session_index, sequence, &mut batch) == Some(false) {
                 break;
             }
@@ -181,9 +186,14 @@ impl ClientSet {
         max_queue_length: Option<usize>,
         is_selected: impl Fn(&PendingRequests) -> bool,
     ) {
-        for &session_index in self.phases.get_sessions(tick, is_reserved) {
+        let session_indices = self.phases.get_sessions(tick, is_reserved);
+        for (position, &session_index) in session_indices.iter().enumerate() {
             if max_queue_length.is_some_and(|length| self.forward_queue.len() >= length) {
                 break;
+            }
+            if position.is_multiple_of(PREFETCH_COUNT) {
+                let end = session_indices.len().min(position + PREFETCH_COUNT);
+                prefetch_pending_requests(&self.sessions, &session_indices[position..end]);
             }
             if let Some(ClientSession { pending: Some(pending), .. }) = &mut self.sessions[session_index as usize]
                 && is_selected(pending)

@@ -10,7 +10,7 @@ use blindlist_protocol::messages::batch::{AnswerHeader, BatchLayout, KeyHeader, 
 use blindlist_protocol::messages::control::WorkerStatus;
 use blindlist_protocol::messages::push_frame;
 use blindlist_protocol::{ConfigError, OperatorSettings, SecretKey, Trust, WorkerAssignment};
-use blindlist_runtime::{Random, Time};
+use blindlist_runtime::{Random, Time, pop_and_prefetch, prefetch_buffer};
 use smallvec::SmallVec;
 
 use self::coded::CodedCell;
@@ -44,13 +44,22 @@ impl SlotAnswers {
         self.decodable_time = None;
     }
 
-    /// Stores `part` of a worker's whole answer.
-    fn store_part(&mut self, now: Time, layout: &BatchLayout, part_index: u8, part: &[u8]) {
+    /// Starts to load the buffer into the cache.
+    pub fn prefetch_bytes(&self) {
+        prefetch_buffer(&self.bytes);
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.bytes.is_empty()
+    }
+
+    /// Stores consecutive `parts` of a worker's whole answer.
+    fn store_parts(&mut self, now: Time, layout: &BatchLayout, part_index: u8, parts: &[u8]) {
         self.bytes.resize(layout.answer_size, 0);
         self.present.resize(1, 0);
-        self.bytes[usize::from(part_index) * layout.part_size..][..part.len()].copy_from_slice(part);
-        self.present[0] |= 1 << part_index;
-        if self.present[0].count_ones() as usize == layout.get_part_count() {
+        self.bytes[usize::from(part_index) * layout.part_size..][..parts.len()].copy_from_slice(parts);
+        self.present[0] |= layout.get_part_mask(part_index, parts.len());
+        if self.present[0] == layout.get_part_mask(0, layout.answer_size) {
             self.decodable_time.get_or_insert(now);
         }
     }
@@ -107,11 +116,11 @@ impl Workers {
 
     /// Returns a copy of `keys`, in the buffer of an earlier slot if one is free.
     pub fn copy_keys(&mut self, keys: &[u8]) -> Vec<u8> {
-        let mut buffer = match &mut self.dispatcher {
-            Dispatcher::Coded(cell) => cell.free_keys.pop(),
-            Dispatcher::Pool(pool) => pool.free_keys.pop(),
-        }
-        .unwrap_or_default();
+        let free_keys = match &mut self.dispatcher {
+            Dispatcher::Coded(cell) => &mut cell.free_keys,
+            Dispatcher::Pool(pool) => &mut pool.free_keys,
+        };
+        let mut buffer = pop_and_prefetch(free_keys, prefetch_buffer).unwrap_or_default();
         keys.clone_into(&mut buffer);
         buffer
     }
@@ -151,7 +160,7 @@ impl Workers {
             (Dispatcher::Coded(cell), Some(answers)) => cell.store_answer(now, answers, worker_index, part),
             (Dispatcher::Coded(_), None) => {}
             (Dispatcher::Pool(_), Some(answers)) if !self.health.is_excluded(worker_index) => {
-                answers.store_part(now, &self.layout, header.part_index, part);
+                answers.store_parts(now, &self.layout, header.part_index, part);
             }
             (Dispatcher::Pool(pool), _) => pool.probes.store_answer(now, worker_index, header, part),
         }

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use blindlist_protocol::messages::batch::{BatchLayout, KeyHeader, SlotAddress};
 use blindlist_protocol::{LinkProfile, OperatorSettings, SecretKey, encode};
-use blindlist_runtime::{Random, Time};
+use blindlist_runtime::{PREFETCH_COUNT, Random, Time, prefetch_buffer};
 use twox_hash::XxHash3_64;
 
 use super::probes::Probes;
@@ -136,7 +136,11 @@ impl Pool {
         if unsent.len() > MAX_BACKLOG_TICKS * self.link_slot_count {
             unsent.make_contiguous().sort_by_key(|routed| (routed.is_repeatable, Reverse(routed.slot.header.priority)));
         }
-        for routed in unsent.drain(..unsent.len().min(self.link_slot_count)) {
+        for _ in 0..self.link_slot_count {
+            let Some(routed) = unsent.pop_front() else { break };
+            if let Some(later) = unsent.get(PREFETCH_COUNT) {
+                prefetch_buffer(&later.slot.keys);
+            }
             let timeout_ms = u16::try_from((routed.deadline - now).as_millis()).unwrap_or(u16::MAX).into();
             push_keys(&KeyHeader { timeout_ms, ..routed.slot.header }, &routed.slot.keys);
             if routed.is_repeatable {

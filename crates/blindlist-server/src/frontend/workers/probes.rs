@@ -83,7 +83,7 @@ impl Probes {
         if let Some((_, answers)) =
             probes.flat_map(|probe| &mut probe.answers).find(|(index, _)| *index == worker_index)
         {
-            answers.store_part(now, &self.layout, header.part_index, part);
+            answers.store_parts(now, &self.layout, header.part_index, part);
         }
     }
 

@@ -110,8 +110,9 @@ fn worker_with_a_flipped_bit_is_left_out_within_a_minute_and_returns_when_healed
     assert_eq!(list_excluded(&mut pool), [[], []]);
 }
 
+/// A share is larger than a datagram here, so a datagram holds the end of one and the start of the next.
 #[test]
-fn lost_datagram_of_a_worker_costs_no_slot_or_one_if_a_member_is_down() {
+fn lost_datagram_of_a_worker_costs_no_slot_or_its_two_if_a_member_is_down() {
     const LOSS_COUNT: u64 = 10;
     let mut pool = Pool::start(PoolParameters { datagram_size: 1200, ..PoolParameters::new(&[600.0; 3], 0.2) }, 6);
     let [frontend, partner] = [0, 1].map(|index| pool.cluster.get_host(Operator::A, Role::Frontend, index));
@@ -128,7 +129,7 @@ fn lost_datagram_of_a_worker_costs_no_slot_or_one_if_a_member_is_down() {
     pool.cluster.world.crash_host(partner, Crash::Kill);
     remaining_count.set(LOSS_COUNT);
     let outcomes = pool.run_for(3 * TICK);
-    assert!((1..=LOSS_COUNT).contains(&outcomes.failed_count), "{outcomes:?}");
+    assert!((1..=2 * LOSS_COUNT).contains(&outcomes.failed_count), "{outcomes:?}");
 }
 
 /// If the keys of all stalled workers went to the first that recovers, its link would lose nearly all of them.
