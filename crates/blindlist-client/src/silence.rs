@@ -46,6 +46,12 @@ impl OperatorSilence {
         self.deadlines.into_iter().flatten().fold(Time::MAX, Time::min)
     }
 
+    /// Returns whether one operator is silent and the other is not, so that the client's network works.
+    pub fn is_one_silent(&self, now: Time) -> bool {
+        let [first, second] = self.deadlines.map(|deadline| deadline.is_some_and(|deadline| now >= deadline));
+        first != second
+    }
+
     pub fn is_silent(&self, now: Time) -> bool {
         now >= self.get_deadline()
     }

@@ -9,7 +9,7 @@ use blindlist_protocol::FileId;
 use blindlist_runtime::{Now, Time};
 
 use super::is_url;
-use crate::prefilter::DownloadError;
+use crate::prefilter::{DownloadError, DownloadFault};
 
 /// In bytes a second. A file waits for as long as its wasted bytes take at this rate.
 pub(super) const RETRY_BYTE_RATE: u64 = 1 << 10;
@@ -44,12 +44,14 @@ pub(super) struct BackoffTable {
     byte_rate: u64,
     /// Counts the calls of [`record_failure`](Self::record_failure).
     pub failure_count: u64,
+    /// What failed transfers from a URL have received in vain. The loader moves it to its [total](super::waste).
+    pub new_wasted_bytes: u64,
 }
 
 impl BackoffTable {
     pub fn new(location: &str) -> Self {
         let byte_rate = if is_url(location) { RETRY_BYTE_RATE } else { LOCAL_RETRY_BYTE_RATE };
-        Self { files: BTreeMap::new(), byte_rate, failure_count: 0 }
+        Self { files: BTreeMap::new(), byte_rate, failure_count: 0, new_wasted_bytes: 0 }
     }
 
     pub fn get_file(&self, file: FileId) -> Option<&FileBackoff> {
@@ -70,6 +72,9 @@ impl BackoffTable {
     pub fn record_failure(&mut self, file: FileId, error: &DownloadError, transfer: Transfer, now: Now) {
         if self.files.len() >= MAX_FILE_COUNT {
             self.files.retain(|_, backoff| backoff.retry_time >= now.time);
+        }
+        if self.byte_rate == RETRY_BYTE_RATE && error.fault != DownloadFault::BudgetExhausted {
+            self.new_wasted_bytes += transfer.received_bytes.saturating_sub(transfer.verified_bytes);
         }
         let last_error = DownloadError::new(error.fault, error);
         let backoff = self.files.entry(file).or_insert_with(|| FileBackoff {

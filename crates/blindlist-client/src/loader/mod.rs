@@ -14,6 +14,8 @@
 //! | A change of network | Cancels the download, forgets its connections, backoff and unapplied deltas, and continues |
 //! | A pointer that is more than eight versions behind the operators or, without them, an hour old | Advances only to a multiple of 256, so that a mirror cannot leave one device at a version of its own, and tries the next source |
 //! | Without links, a source has nothing newer | Tries the next source. If all pointers are old, the update fails and is retried |
+//! | One operator is silent, or no version is served and the prefilter is older than the freshness bound | Follows the pointer, every quarter to three quarters of that bound |
+//! | Failed downloads have wasted over 128 MiB, less 1 KiB a second, since the prefilter was last current | After the next start or change of network, requests nothing until the excess has drained, or for a day |
 //! | An operator lists no version, or a stream's frontend has unknown endpoints | Fetches the published directories |
 
 mod backoff;
@@ -24,6 +26,7 @@ mod plan;
 mod probe;
 mod receipts;
 mod staged_delta;
+mod waste;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -37,6 +40,7 @@ use self::backoff::{BackoffTable, SnapshotLimit};
 use self::catch_up::{CatchUp, Need, StepOutcome};
 use self::directories::DirectoryPoll;
 use self::download::{Download, PartialSnapshots, Progress};
+use self::waste::WasteTotal;
 use crate::Checker;
 use crate::prefilter::{ClockSkew, DownloadError, DownloadFault, Fetcher, VerifiedFilterFile, VersionedFilter};
 use crate::shared::Shared;
@@ -119,6 +123,8 @@ pub struct FilterLoader {
     /// Without links the loader follows the pointer once for each `is_interrupted`, and replaces the prefilter itself.
     pub(crate) has_links: bool,
     snapshot_limit: SnapshotLimit,
+    /// `None` until it has been read from the store.
+    waste: Option<WasteTotal>,
     directory_poll: DirectoryPoll,
     /// `None` until it has been read from the store.
     clock_skew: Option<ClockSkew>,
@@ -132,7 +138,7 @@ pub struct FilterLoader {
     retry_time: Time,
     retry_interval: Duration,
     listing_deadline: Option<Time>,
-    /// From this time a client without a served version reads the pointer again.
+    /// From this time a client whose links learn of no new version reads the pointer again.
     poll_time: Time,
 }
 
@@ -147,6 +153,7 @@ impl FilterLoader {
             is_interrupted: Arc::default(),
             has_links: true,
             snapshot_limit: SnapshotLimit::default(),
+            waste: None,
             directory_poll: DirectoryPoll::default(),
             clock_skew: None,
             is_outdated: false,
@@ -177,13 +184,13 @@ impl FilterLoader {
     ) -> Time {
         let shared = checker.get_shared();
         loop {
-            self.handle_interruption(shared);
+            self.handle_interruption(shared, read_clock());
             let directory_time = self.update_directories(shared, &read_clock);
             let now = read_clock();
             let listing_deadline = *self.listing_deadline.get_or_insert(now.time + LISTING_TIMEOUT);
             let (mut need, is_needed) = self.read_need(checker, now);
             need.is_listing_expected = self.has_links && need.served_number.is_none() && now.time < listing_deadline;
-            let poll_interval = shared.trust.link_profile().freshness();
+            let poll_interval = shared.trust.link_profile().freshness() / 2;
             let filter_number = need.filter.as_ref().map(VersionedFilter::get_number);
             self.record_filter_number(filter_number);
             if !is_needed {
@@ -194,7 +201,11 @@ impl FilterLoader {
                     (self.catch_up, self.progress, self.partials) = Default::default();
                 }
                 shared.set_faults(|faults| faults.download = None);
-                return directory_time.min(now.time + poll_interval);
+                if now.time >= self.poll_time && now.time >= listing_deadline {
+                    // The timer also runs while the links work, which spreads the requests at the start of an outage.
+                    self.poll_time = now.time + self.add_jitter(poll_interval);
+                }
+                return directory_time.min(self.poll_time.max(listing_deadline)).min(now.time + 2 * poll_interval);
             }
             if need.is_listing_expected && self.catch_up.pointer.is_some() {
                 return directory_time.min(listing_deadline);
@@ -203,7 +214,7 @@ impl FilterLoader {
                 return directory_time.min(self.retry_time);
             }
             delay_download();
-            let result = self.try_sources(shared, &need, &read_clock);
+            let result = self.run_limited_step(shared, &need, &read_clock);
             if shared.is_stopped() {
                 return now.time;
             }
@@ -240,10 +251,10 @@ impl FilterLoader {
     }
 
     /// Starts again after a change of network or of the sources, or for an update without links.
-    fn handle_interruption(&mut self, shared: &Shared) {
+    fn handle_interruption(&mut self, shared: &Shared, now: Now) {
         if self.is_interrupted.swap(false, Ordering::Relaxed) {
             if self.has_links {
-                self.forget_network()
+                self.forget_network(now)
             } else {
                 self.restart_catch_up()
             }
@@ -251,7 +262,7 @@ impl FilterLoader {
             self.poll_time = Time(0);
         }
         if !self.has_links && shared.has_network_change.swap(false, Ordering::Relaxed) {
-            self.forget_network();
+            self.forget_network(now);
         }
     }
 
@@ -311,13 +322,17 @@ impl FilterLoader {
         let (shared, status) = (checker.get_shared(), checker.get_status(now));
         let view = lock(&shared.view).clone();
         let filter = view.get_filter().filter(|_| !self.has_links || status.filter_version.is_some());
-        let (served_number, served_id) =
-            (status.version.and(status.served_version), status.version.and(view.get_version_id()));
+        // The other operator may still save versions with the silent one's stores. Their prefilter is ready when this one expires.
+        let is_cut_off =
+            now.time >= self.poll_time && !status.needs_filter_file && lock(&shared.state).is_operator_silent;
+        let version = status.version.filter(|_| !is_cut_off);
+        let (served_number, served_id) = (version.and(status.served_version), version.and(view.get_version_id()));
         let freshness_seconds = shared.trust.link_profile().freshness().as_secs();
         let is_stale = filter.is_some_and(|filter| {
             now.unix_seconds.saturating_sub(filter.version.manifest().issue_time) > freshness_seconds
         });
-        let follows_pointer = served_number.is_none() && now.time >= self.poll_time && (is_stale || !self.has_links);
+        let follows_pointer =
+            served_number.is_none() && now.time >= self.poll_time && (is_stale || is_cut_off || !self.has_links);
         let need = Need {
             filter: filter.cloned(),
             held_number: get_held_number(checker, served_number, self.has_links),
@@ -327,6 +342,30 @@ impl FilterLoader {
             has_links: self.has_links,
         };
         (need, status.needs_filter_file || follows_pointer)
+    }
+
+    /// Runs [`try_sources`](Self::try_sources) within the total of failed downloads.
+    fn run_limited_step(
+        &mut self,
+        shared: &Shared,
+        need: &Need,
+        read_clock: &dyn Fn() -> Now,
+    ) -> Result<StepOutcome, DownloadError> {
+        let (store, now) = (&*shared.store, read_clock());
+        let mut waste = self.waste.take().unwrap_or_else(|| WasteTotal::load(store, now, &mut *self.random));
+        let result = if now.time < waste.start_time {
+            Err(DownloadError::new(DownloadFault::BudgetExhausted, "failed downloads have exceeded their total"))
+        } else {
+            self.try_sources(shared, need, read_clock)
+        };
+        let wasted_bytes =
+            self.sources.iter_mut().map(|source| std::mem::take(&mut source.backoff.new_wasted_bytes)).sum();
+        match result {
+            Ok(StepOutcome::Complete(_)) if !self.is_outdated => waste.clear(store),
+            _ => waste.add_bytes(store, read_clock(), wasted_bytes),
+        }
+        self.waste = Some(waste);
+        result
     }
 
     /// Runs one step at the first source that can serve it. The error is that of the first source that was asked.
@@ -419,7 +458,8 @@ impl FilterLoader {
     }
 
     /// Discards the times and the sets of files that a mirror has chosen, by which it could recognise the device.
-    fn forget_network(&mut self) {
+    fn forget_network(&mut self, now: Now) {
+        self.waste.iter_mut().for_each(|waste| waste.begin_connection(now, &mut *self.random));
         self.sources = create_sources(&self.locations);
         (self.snapshot_limit, self.directory_poll) = Default::default();
         self.restart_catch_up();

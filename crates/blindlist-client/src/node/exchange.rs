@@ -107,6 +107,7 @@ impl ClientNode {
             has_new_files || has_unsaved_state || has_deferred_work || !is_filter_updating && queue.needs_planning(now);
         let needs_download = status.needs_filter_file || self.needs_directories(now);
         state.needs_directories = self.needs_directories(now);
+        state.is_operator_silent = self.silence.is_one_silent(now);
         state.large_successor = self.versions.get_large_successor(now);
         drop(state);
         if has_deferred_work {

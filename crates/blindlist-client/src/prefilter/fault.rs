@@ -25,7 +25,8 @@ pub enum DownloadFault {
     Outdated,
     /// The server has sent `Retry-After`, or the program has postponed the request.
     Deferred,
-    /// The client has repeatedly needed the same snapshot, as on a disk that damages it, and waits before the next download.
+    /// The client waits before the next download: its failed ones have exceeded their total, or it has repeatedly needed
+    /// the same snapshot, as on a disk that damages it.
     BudgetExhausted,
 }
 

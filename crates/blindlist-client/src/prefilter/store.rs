@@ -30,6 +30,13 @@ pub(crate) trait ClientStore: Send + Sync {
         None
     }
 
+    /// Stores the Unix second at which the bytes of failed downloads no longer count.
+    fn save_waste_drain_time(&self, _unix_seconds: u64) {}
+
+    fn load_waste_drain_time(&self) -> Option<u64> {
+        None
+    }
+
     /// Makes `filter` the prefilter of the next start.
     fn save_filter(&self, _filter: &VersionedFilter) -> Result<(), StorageFault> {
         Ok(())

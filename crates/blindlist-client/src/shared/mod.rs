@@ -93,6 +93,8 @@ pub(crate) struct QueueState {
     pub faults: Faults,
     /// Whether the links ask the loader for [`Shared::published_directories`].
     pub needs_directories: bool,
+    /// Whether exactly one operator has stopped responding, so that the links learn of no new version.
+    pub is_operator_silent: bool,
     pub unsaved_statements: Vec<Signed<KeyStatement>>,
 }
 
@@ -113,6 +115,7 @@ impl Shared {
             filter_updates: Vec::new(),
             faults: Faults::default(),
             needs_directories: false,
+            is_operator_silent: false,
             unsaved_statements: Vec::new(),
         };
         Self {

@@ -9,6 +9,7 @@
 //! | `filter.log` | For each later version, its signed manifest and the changed members. |
 //! | `*.partial` | Up to two unfinished snapshots. |
 //! | `clock.skew` | Without links, how far the wall clock is ahead of the publisher's. |
+//! | `download.waste` | After failed downloads, the format version and the Unix second until which they count. |
 //! | `confirmed-*.keys` | The newest key statement of each party. |
 
 use std::collections::BTreeMap;
@@ -30,6 +31,8 @@ use crate::prefilter::{ClientStore, ClockSkew, FilterContents, SnapshotOutput, S
 
 const LOG_NAME: &str = "filter.log";
 const CLOCK_SKEW_NAME: &str = "clock.skew";
+const WASTE_NAME: &str = "download.waste";
+const WASTE_FORMAT_VERSION: u8 = 1;
 const PARTIAL_EXTENSION: &str = "partial";
 /// A longer log is rewritten as one record, which has at most 2.1 MB.
 const MAX_LOG_SIZE: usize = 3 << 20;
@@ -94,7 +97,7 @@ impl FileStore {
     pub fn remove_unused_files(&self) {
         let log = read_file(&self.path.join(LOG_NAME)).and_then(|log| decode_log(&log));
         let mut used_names = Vec::from(Party::ALL.map(get_key_statement_name));
-        used_names.push(CLOCK_SKEW_NAME.into());
+        used_names.extend([CLOCK_SKEW_NAME, WASTE_NAME].map(String::from));
         used_names.extend(log.into_iter().flat_map(|log| [get_snapshot_name(log.snapshot_id), LOG_NAME.into()]));
         for path in list_entries(&self.path) {
             if !is_regular_file(&path) || !is_partial(&path) && !used_names.iter().any(|name| path.ends_with(name)) {
@@ -245,6 +248,15 @@ impl ClientStore for FileStore {
             skew.clear_clock_offset();
         }
         Some(skew)
+    }
+
+    fn save_waste_drain_time(&self, unix_seconds: u64) {
+        self.log_failure(self.replace_file(WASTE_NAME, &encode(&(WASTE_FORMAT_VERSION, unix_seconds))));
+    }
+
+    fn load_waste_drain_time(&self) -> Option<u64> {
+        let (format_version, unix_seconds): (u8, u64) = decode(&read_file(&self.path.join(WASTE_NAME))?).ok()?;
+        (format_version == WASTE_FORMAT_VERSION).then_some(unix_seconds)
     }
 
     fn save_filter(&self, filter: &VersionedFilter) -> Result<(), StorageFault> {

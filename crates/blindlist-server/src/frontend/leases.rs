@@ -59,7 +59,7 @@ pub(super) struct LeaseTable {
     free_indices: BTreeSet<u32>,
     /// `leases_per_group`.
     pub own_count: usize,
-    /// A client without a ticket gets a lease only while fewer are taken, and only one with a lower index.
+    /// A client without a ticket gets a lease only while fewer are taken.
     pub limit: usize,
     pub address_limit: AddressLimit,
     mac_key: [u8; 32],
@@ -205,7 +205,9 @@ impl LeaseTable {
 
     /// Offers a random free lease. If a client could predict it, that client could take it with an old ticket.
     pub fn allocate_lease(&mut self, requester: LeaseRequester) -> Option<u32> {
-        let highest_index = *self.free_indices.range(..self.limit as u32).next_back()?;
+        // A client that comes from a dead group reaches the second member a tick later. Spare indices prevent most conflicts.
+        let index_count = if self.limit > self.own_count { self.holders.len() } else { self.limit };
+        let highest_index = *self.free_indices.range(..index_count as u32).next_back()?;
         let lowest_index = *self.free_indices.first()?;
         let offset = self.random.next_below(u64::from(highest_index - lowest_index) / 2 + 1) as u32;
         let lease_index = *if self.offers_upper_half {

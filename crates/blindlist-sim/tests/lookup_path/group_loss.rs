@@ -97,7 +97,11 @@ fn new_clients_get_the_leases_of_a_dead_group_only_while_it_is_dead() {
     cluster.add_clients(32);
     cluster.world.run_for(3 * TICK);
     let counts = count_on_time_slots(&mut cluster, TICK + SECOND);
-    assert!(counts.iter().all(|&count| count > 0), "{counts:?}");
+    assert!(
+        counts.iter().all(|&count| count > 0),
+        "{counts:?} {:?}",
+        Vec::from_iter(counts.iter().enumerate().filter(|c| *c.1 == 0).map(|c| cluster.get_client_status(c.0)))
+    );
     list_first_group(&cluster).into_iter().for_each(|host| cluster.world.start_host(host));
     cluster.world.run_for(5 * SECOND);
     let lease_counts = [1, 2].map(|index| count_leases(&mut cluster, index));

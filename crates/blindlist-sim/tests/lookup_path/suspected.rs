@@ -1,12 +1,15 @@
 //! A match in the prefilter is suspected at once, whatever the prefilter's age, the queue or the operators do.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use blindlist_client::{CallerId, Refusal};
 use blindlist_protocol::{Operator, Profile, Role};
+use blindlist_runtime::Time;
 use blindlist_runtime::simulation::Crash;
 
-use crate::cluster::{Cluster, SECOND, SLOT_KINDS, create_fleet_spec, create_spec};
+use crate::cluster::{Cluster, HOSTS_PER_VERSION, SECOND, SLOT_KINDS, create_fleet_spec, create_spec};
+use crate::mirror::{TestMirror, write_version};
 use crate::start_fleet;
 
 const LISTED_HOST: u64 = 5;
@@ -128,4 +131,52 @@ fn later_callers_take_turns_but_make_no_accepted_check_time_out() {
         answer_count += results.answer_count;
     }
     assert!(answer_count >= 19, "answer_count={answer_count}");
+}
+
+/// Returns the mirror's requests in each second of an outage of operator A's frontends, with a version every five minutes.
+fn follow_mirror_in_outage(seed: u64, check_count: u64) -> Vec<usize> {
+    let (mut cluster, mirror) = (start_fleet(1, seed), Arc::<TestMirror>::default());
+    let (mut loader, mut writer) = (mirror.create_loader(&["a"], seed), mirror.create_writer(&cluster.deployment));
+    let (host, checker) = cluster.clients[0].clone();
+    write_version(&mut writer, &cluster.history.borrow().versions[0]);
+    let (mut wake_time, mut request_counts) = (Time(0), Vec::new());
+    for second in 0..1560 {
+        if second == 50 {
+            assert_eq!(mirror.count_requests(""), 0);
+            let frontends = cluster.list_hosts(Operator::A, Role::Frontend);
+            frontends.into_iter().for_each(|host| cluster.world.crash_host(host, Crash::Kill));
+        }
+        if second % 300 == 59 {
+            cluster.history.borrow_mut().issue_time = cluster.world.read_clock(host).unix_seconds;
+            cluster.publish_version();
+            write_version(&mut writer, cluster.history.borrow().versions.last().unwrap());
+        }
+        if second % 300 == 59 && second > 600 {
+            // The version that was saved one freshness bound ago has added this host.
+            cluster.collect_results(Duration::ZERO);
+            cluster.submit_check_as(CallerId(1), 0, (second / 300 - 1) * HOSTS_PER_VERSION);
+            let results = cluster.collect_results(Duration::ZERO);
+            assert_eq!((results.suspected_count, results.answer_count), (1, 0), "seed={seed} second={second}");
+        }
+        (0..check_count).for_each(|index| cluster.submit_check(0, UNLISTED_HOST + index));
+        cluster.world.run_for(SECOND);
+        let now = cluster.world.read_clock(host);
+        // The links wake the loader's thread for the directories, and a check may wake it too.
+        if now.time >= wake_time || check_count > 0 {
+            wake_time = loader.update_filter(&checker, || now);
+        }
+        request_counts.push(mirror.count_requests("filter.pointer"));
+    }
+    assert!(request_counts.last() <= Some(&11) && mirror.count_requests("snapshot") == 0, "{request_counts:?}");
+    request_counts
+}
+
+#[test]
+fn entry_that_is_saved_while_one_operators_frontends_are_away_is_suspected_within_the_freshness_bound() {
+    (35..38).for_each(|seed| drop(follow_mirror_in_outage(seed, 0)));
+}
+
+#[test]
+fn checks_move_no_request_to_the_mirror_while_one_operators_frontends_are_away() {
+    assert_eq!(follow_mirror_in_outage(38, 1), follow_mirror_in_outage(38, 3));
 }

@@ -3,6 +3,7 @@
 mod faults;
 mod load;
 mod membership;
+mod zones;
 
 use std::time::Duration;
 
@@ -29,6 +30,9 @@ struct PoolParameters {
     slots_per_client: u16,
     row_ranges: usize,
     datagram_size: usize,
+    tick: Duration,
+    group_count: usize,
+    spare_count: usize,
 }
 
 impl PoolParameters {
@@ -43,6 +47,9 @@ impl PoolParameters {
             slots_per_client,
             row_ranges: 2,
             datagram_size: 9000,
+            tick: TICK,
+            group_count: 1,
+            spare_count: 1,
         }
     }
 }
@@ -63,13 +70,20 @@ struct Pool {
 impl Pool {
     /// Returns a pool whose clients have sent slots for two ticks.
     fn start(parameters: PoolParameters, seed: u64) -> Self {
-        let slot_count = parameters.slot_rate * TICK.as_secs_f64();
+        let slot_count = parameters.slot_rate * parameters.tick.as_secs_f64();
         let client_count = (slot_count / f64::from(parameters.slots_per_client)) as u32;
-        let mut spec = create_spec(Profile::Fleet, TICK.as_millis() as u32, client_count, 1);
+        let mut spec = create_spec(Profile::Fleet, parameters.tick.as_millis() as u32, client_count, 1);
         spec.generation.slots_per_request = parameters.slots_per_client;
         spec.generation.max_records = 7000 * parameters.row_ranges as u64;
         let settings = &mut spec.settings;
-        (settings.pool_workers, settings.data_shards, settings.parity_shards) = (parameters.speeds.len(), 1, 1);
+        (settings.pool_workers, settings.data_shards, settings.parity_shards) =
+            (parameters.speeds.len(), 1, parameters.spare_count);
+        settings.groups_per_cell = parameters.group_count;
+        if parameters.group_count > 1 {
+            // Clients fill the groups unevenly.
+            let mean_count = settings.leases_per_group.div_ceil(parameters.group_count as u32);
+            settings.leases_per_group = mean_count + 4 * mean_count.isqrt();
+        }
         (settings.row_ranges, settings.datagram_size) = (parameters.row_ranges, parameters.datagram_size);
         settings.worker_lane_bytes = 150_000 * parameters.row_ranges;
         let mut pool = Self { cluster: Cluster::start(&spec, seed), parameters };
@@ -80,7 +94,7 @@ impl Pool {
         }
         pool.cluster.add_clients(client_count as usize);
         pool.cluster.wait_until_ready(client_count as usize, 14 * SECOND);
-        pool.cluster.world.run_for(2 * TICK);
+        pool.cluster.world.run_for(2 * pool.parameters.tick);
         pool
     }
 
