@@ -351,6 +351,13 @@ def start_load(client_file, filter_source, options, name="load"):
     )
 
 
+def stop_load(process, name="load"):
+    """Ends a load of start_load, and returns its summary."""
+    process.send_signal(signal.SIGINT)
+    process.wait(120)
+    return json.loads(open(f"{name}.json").read().splitlines()[-1])
+
+
 def read_series(name="load"):
     return (
         [json.loads(line) for line in open(f"{name}.series") if line.endswith("\n")]

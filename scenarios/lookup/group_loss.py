@@ -4,7 +4,17 @@ from the third tick, and the group must fill again after its return. --tick-seco
 
 import time
 
-from common import IS_CONTROL, Cluster, get_option, print_log, read_series, run_isolated, sum_slots, wait_until
+from common import (
+    IS_CONTROL,
+    Cluster,
+    get_option,
+    print_log,
+    read_series,
+    run_isolated,
+    stop_load,
+    sum_slots,
+    wait_until,
+)
 
 LEASE_COUNT, CLIENT_COUNT, DEADLINE_SECONDS = 400, 1020, 3
 TICK_SECONDS = get_option("tick-seconds", 4)
@@ -16,7 +26,9 @@ def test_group_loss():
         f"--profile fleet --tick-ms {1000 * TICK_SECONDS} --synthetic 1000 "
         f"--set settings.groups_per_cell=3 --set settings.leases_per_group={LEASE_COUNT}"
     )
-    cluster.start_load(f"--clients {CLIENT_COUNT} --records 1000 --rate 20 --duration-ms 2000000 --link-threads 1")
+    load = cluster.start_load(
+        f"--clients {CLIENT_COUNT} --records 1000 --rate 20 --duration-ms 2000000 --link-threads 1"
+    )
     assert wait_until(read_series, 30 * TICK_SECONDS), "the load did not start"
     lease_count = cluster.get_details(MEMBERS[0])["lease_count"]
     if not IS_CONTROL:
@@ -34,7 +46,7 @@ def test_group_loss():
         lambda: cluster.get_details(MEMBERS[0]).get("confirmed_lease_count", 0) >= 0.95 * lease_count, 25 * TICK_SECONDS
     )
     print_log(f"is_refilled={is_refilled} after {time.time() - start_time:.0f} s; the group had {lease_count} leases")
-    return on_time_share < 0.99 or not is_refilled or any(row["wrong"] for row in read_series())
+    return on_time_share < 0.99 or not is_refilled or stop_load(load)["wrong_answers"] > 0
 
 
 run_isolated(test_group_loss, 70 * TICK_SECONDS)

@@ -3,7 +3,6 @@
 99.9% of the slots must be on time from the second tick, and a new version must be saved.
 The simulator's test `pool::zones` has the same fault with workers that are bound by their scan."""
 
-import re
 import tomllib
 
 from common import (
@@ -14,6 +13,7 @@ from common import (
     read_series,
     run_isolated,
     run_shell,
+    stop_load,
     sum_slots,
     wait_until,
 )
@@ -27,12 +27,12 @@ def test_zone_loss():
         f"blindlist plan --zones 3 --clients {CLIENT_COUNT} --records 10000 --tick-ms {1000 * TICK_SECONDS} "
         "--machine-cpus 1 --scan-rate 1 --output plan"
     )
-    text = re.sub(r"(?m)^zone = ", 'address = "127.0.0.1"\nzone = ', open("plan/placement.toml").read())
-    open("plan/placement.toml", "w").write(text)
-    hosts = tomllib.loads(text)["hosts"].values()
+    hosts = tomllib.load(open("plan/placement.toml", "rb"))["hosts"].values()
     names = [name for host in hosts if host["zone"] == "zone-0" for name in host["processes"]]
-    cluster = Cluster("--profile fleet --spec plan/spec.toml --placement plan/placement.toml --synthetic 1000")
-    cluster.start_load(f"--clients {CLIENT_COUNT} --records 1000 --rate 20 --duration-ms 2000000 --link-threads 1")
+    cluster = Cluster("--profile fleet --spec plan/spec.toml --synthetic 1000")
+    load = cluster.start_load(
+        f"--clients {CLIENT_COUNT} --records 1000 --rate 20 --duration-ms 2000000 --link-threads 1"
+    )
     assert wait_until(read_series, 30 * TICK_SECONDS), "the load did not start"
     if not IS_CONTROL:
         cluster.kill_nodes(*names)
@@ -48,7 +48,7 @@ def test_zone_loss():
         slots["on_time"] < 0.999 * sum(slots.values())
         or slots["on_time"] < 0.99 * CLIENT_COUNT * row_count / TICK_SECONDS
         or publication.returncode != 0
-        or any(row["wrong"] for row in read_series())
+        or stop_load(load)["wrong_answers"] > 0
     )
 
 

@@ -265,7 +265,7 @@ impl SlotTracker {
     ///
     /// Frontends answer in the order of arrival, so a request is lost once every serving one has moved on, or at its timeout.
     pub fn expire_requests(&mut self, now: Time, serving_masks: [u8; 2]) {
-        let timeout = self.get_timeout();
+        let timeout = self.get_timeout(serving_masks);
         let reordering_window = if now < self.reordering_end { self.deadline / 2 } else { Duration::ZERO };
         let tolerance = REORDER_TOLERANCE.max(reordering_window.div_duration_f64(self.request_interval) as u32);
         let is_overtaken = |sequence: u32| {
@@ -288,11 +288,20 @@ impl SlotTracker {
         }
     }
 
+    /// Returns when the oldest request times out, if that may precede the next tick.
+    pub fn find_early_expiry(&self, serving_masks: [u8; 2]) -> Option<Time> {
+        let request = self.requests.front().filter(|_| serving_masks.contains(&0))?;
+        Some(request.send_time + self.get_timeout(serving_masks) + Duration::from_nanos(1))
+    }
+
     /// Returns how long a slot's response counts: until the next tick, and for half a deadline after it was due.
     ///
+    /// While an operator has no serving frontend only the latter applies, so that the slot counts as lost in its own tick.
     /// With a short tick, a client on a path that is too slow for the deadline waits for that path.
-    fn get_timeout(&self) -> Duration {
-        let timeout = (self.deadline * 3 / 2).max(self.request_interval.saturating_sub(MAX_SEND_DELAY));
+    fn get_timeout(&self, serving_masks: [u8; 2]) -> Duration {
+        let tick_timeout =
+            self.request_interval.saturating_sub(MAX_SEND_DELAY) * u32::from(!serving_masks.contains(&0));
+        let timeout = (self.deadline * 3 / 2).max(tick_timeout);
         let [first, second] = self.round_trip_times;
         if self.request_interval < self.deadline { timeout.max(self.deadline + first.max(second)) } else { timeout }
     }

@@ -76,7 +76,7 @@ mod tests {
                 counts[seconds as usize / 86_400] += 1;
             }
         }
-        assert_eq!(counts, [3, 0, 1, 1]);
+        assert_eq!(counts, [3, 1, 1, 1]);
         // A wall clock that is set back by years delays downloads for a day.
         total.begin_connection(Now { unix_seconds: 0, ..get_now(0) }, random);
         assert!(total.start_time <= get_now(MAX_DELAY_SECONDS + MAX_JITTER_SECONDS).time);

@@ -2,11 +2,15 @@
 //!
 //! The operator then admits as many clients as with all groups, and only when a group is really missing. The links to the
 //! workers keep their size, and drop what exceeds it by priority, so that every client loses the same share.
+//!
+//! A frontend that has lost the stores, while its workers still get new versions, is such a group. It grants no lease, since
+//! a new client may already have one of those versions. All clients are refused alike, so that marks no device.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use blindlist_protocol::messages::control::GroupCounts;
-use blindlist_protocol::{OperatorSettings, STORE_COUNT};
+use blindlist_protocol::{OperatorSettings, STORE_COUNT, VersionKey};
 use blindlist_runtime::Time;
 
 /// A group holds at most this many times `leases_per_group`. More would saturate the frontend's thread.
@@ -16,11 +20,13 @@ const MAX_AGE_TICKS: u32 = 10;
 
 pub(super) struct LeaseLimit {
     own_count: usize,
-    /// The highest value of [`get_limit`](Self::get_limit).
+    /// The highest value of [`update_limit`](Self::update_limit).
     pub max_count: usize,
     max_age: Duration,
     /// The newest counts of each store, and when they arrived.
     reports: [Option<(Time, GroupCounts)>; STORE_COUNT],
+    /// While no store reports, the versions that the workers held when that began.
+    last_held_versions: Option<BTreeSet<VersionKey>>,
 }
 
 impl LeaseLimit {
@@ -29,7 +35,13 @@ impl LeaseLimit {
         // The links of a coded cell carry every slot of a batch, and can drop none.
         let factor = if settings.get_assignment().is_pool() { MAX_LEASE_FACTOR } else { 1 };
         let max_age = settings.control_interval() * MAX_AGE_TICKS;
-        Self { own_count, max_count: factor * own_count, max_age, reports: [None; STORE_COUNT] }
+        Self {
+            own_count,
+            max_count: factor * own_count,
+            max_age,
+            reports: [None; STORE_COUNT],
+            last_held_versions: None,
+        }
     }
 
     pub fn handle_counts(&mut self, now: Time, store_index: usize, counts: GroupCounts) {
@@ -37,8 +49,22 @@ impl LeaseLimit {
         self.reports.iter_mut().for_each(|report| _ = report.take_if(|(time, _)| now - *time > self.max_age));
     }
 
+    /// Returns the limit, given the versions that the workers hold. Runs in every control tick.
+    pub fn update_limit(&mut self, now: Time, mut held_versions: impl Iterator<Item = VersionKey> + Clone) -> usize {
+        let mut reports = self.reports.iter().flatten();
+        if reports.clone().any(|(time, _)| now - *time <= self.max_age) {
+            self.last_held_versions = None;
+        } else if reports.any(|(_, counts)| counts.total_count > 1) {
+            let last_versions = self.last_held_versions.get_or_insert_with(|| held_versions.clone().collect());
+            if held_versions.any(|version| !last_versions.contains(&version)) {
+                return 0;
+            }
+        }
+        self.get_limit()
+    }
+
     /// Follows the store that hears the most groups, since another may itself be cut off.
-    pub fn get_limit(&self) -> usize {
+    fn get_limit(&self) -> usize {
         let limits = self.reports.iter().flatten().map(|(_, counts)| {
             (self.own_count * counts.total_count as usize).div_ceil(counts.responsive_count.max(1) as usize)
         });
@@ -51,6 +77,24 @@ mod tests {
     use blindlist_protocol::{DeploymentSpec, Profile};
 
     use super::*;
+
+    #[test]
+    fn frontend_without_stores_grants_no_lease_once_its_workers_advance_and_another_group_exists() {
+        let settings = DeploymentSpec::new(Profile::Fleet, 1000).unwrap().settings;
+        let get_time = |seconds| Time(0) + Duration::from_secs(seconds);
+        for (total_count, expected) in [(2, [true, true, false, true]), (1, [true; 4])] {
+            let (mut limit, counts) =
+                (LeaseLimit::new(&settings), GroupCounts { total_count, responsive_count: total_count });
+            limit.handle_counts(get_time(0), 0, counts);
+            let is_granting = [(0, 1), (2, 2), (3, 3), (4, 3)].map(|(seconds, version)| {
+                if seconds == 4 {
+                    limit.handle_counts(get_time(seconds), 0, counts);
+                }
+                limit.update_limit(get_time(seconds), [[version; 8]].into_iter()) > 0
+            });
+            assert_eq!(is_granting, expected);
+        }
+    }
 
     #[test]
     fn limit_follows_the_running_store_that_hears_the_most_groups() {

@@ -296,7 +296,8 @@ impl Node for Frontend {
         self.pacer.send_due_datagrams(now.time, output);
         if self.links.control_schedule.poll_tick(now.time).is_some() {
             self.keys.begin_tick(now.time);
-            self.clients.set_lease_limit(self.lease_limit.get_limit());
+            self.clients
+                .set_lease_limit(self.lease_limit.update_limit(now.time, self.workers.health.iter_held_versions()));
             self.versions.advance_rollouts(now, &self.workers.health);
             let request = FreshnessRequest { incarnation: self.links.peers.local_incarnation(), send_time: now.time.0 };
             for store_index in 0..STORE_COUNT {

@@ -84,11 +84,13 @@ fn client_leaves_a_group_that_is_cut_off_from_its_workers_or_stores() {
     }
 }
 
-/// Returns a cluster whose client has new links to a group that lacks the client's version.
+/// Returns a cluster whose client has new links to a group whose whole cell lacks the client's version.
 fn join_lagging_group() -> Cluster {
     let (mut cluster, frontend_index) = start_fleet_with_spare_cell(9);
     let (host, lagging_index) = (cluster.clients[0].0, 2 - frontend_index);
     isolate_group(&mut cluster, lagging_index, Role::Store);
+    let [workers, stores] = [Role::Worker, Role::Store].map(|role| cluster.list_hosts(Operator::A, role));
+    cluster.world.partition_both_ways(&workers[lagging_index / 2 * workers.len() / 2..][..workers.len() / 2], &stores);
     cluster.publish_version();
     cluster.world.run_for(90 * SECOND);
     let has_joined = (0..20).any(|_| {
@@ -98,6 +100,26 @@ fn join_lagging_group() -> Cluster {
     });
     assert!(has_joined);
     cluster
+}
+
+#[test]
+fn new_links_pass_over_a_group_that_has_lost_its_stores_and_lacks_the_clients_version() {
+    let (mut cluster, frontend_index) = start_fleet_with_spare_cell(9);
+    let (host, lagging_index) = (cluster.clients[0].0, 2 - frontend_index);
+    isolate_group(&mut cluster, lagging_index, Role::Store);
+    cluster.world.run_for(5 * SECOND);
+    cluster.publish_version();
+    cluster.world.run_for(90 * SECOND);
+    for _ in 0..5 {
+        cluster.world.with_node(host, |node: &mut ClientNode, now| node.handle_network_change(now.time));
+        cluster.submit_check(0, 25);
+        let results = cluster.collect_results(10 * SECOND);
+        assert_eq!((results.answer_count, results.newest_version), (1, 2), "{results:?}");
+        // The previous lease ends, since the group has only three.
+        cluster.world.run_for(65 * SECOND);
+    }
+    let report = cluster.get_frontend_report(Operator::A, lagging_index);
+    assert!(report.client_links.handshakes_completed > 0 && report.lease_count == 0, "{report:?}");
 }
 
 #[test]
@@ -113,7 +135,7 @@ fn new_links_that_lack_the_clients_version_carry_only_dummies_and_are_degraded()
 
 #[test]
 #[should_panic(expected = "the client stays in the group")]
-fn known_issue_842_client_leaves_a_group_that_lacks_its_version() {
+fn known_issue_842_client_leaves_a_cell_that_lacks_its_version() {
     let mut cluster = join_lagging_group();
     cluster.world.run_for(60 * SECOND);
     cluster.submit_check(0, 3);

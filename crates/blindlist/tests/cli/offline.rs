@@ -2,6 +2,7 @@
 
 use std::io::{BufRead, BufReader};
 use std::os::unix::fs::PermissionsExt;
+use std::path::Path;
 
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::json;
@@ -39,6 +40,63 @@ fn plan_with_stripes_trades_the_wait_for_a_full_record_for_machines_and_bytes() 
     assert_eq!([&whole["decision_seconds"], &striped["decision_seconds"]], [33.0; 2]);
     assert_eq!(whole["full_record_seconds"], json!([33.0, 33.0]));
     assert_eq!(striped["full_record_seconds"], json!([123.0, 213.0]));
+}
+
+#[test]
+fn plan_compares_both_layouts_and_prices_their_machines_and_egress() {
+    let arguments = "plan --clients 40000000 --machine-cpus 64 --scan-rate 2 --machine-price 1000 --egress-price 0.05";
+    let report = run_command(create_command(arguments).arg("--json"), b"").expect_exit_code(0).parse_lines().remove(0);
+    let layouts = report["layouts"].as_array().unwrap();
+    assert_eq!(Vec::from_iter(layouts.iter().map(|layout| &layout["stripe_count"])), [1, 4]);
+    for layout in layouts {
+        let get_number = |pointer: &str| layout.pointer(pointer).unwrap().as_f64().unwrap();
+        // Each operator sends its half of a client's responses, which are most of its bytes.
+        let egress_share = get_number("/egress_bytes_per_month") / (40e6 * 30.4 * get_number("/client_bytes_per_day"));
+        assert!((0.3..0.5).contains(&egress_share), "egress_share={egress_share}");
+        let expected = 1000.0 * get_number("/machine_count") + 0.05 * get_number("/egress_bytes_per_month") / 1e9;
+        assert!((get_number("/monthly_cost/total") - expected).abs() < 0.01, "{layout}");
+    }
+    run_command(&mut create_command("plan --scan-rate 2 --machine-price=-1 --egress-price 0"), b"")
+        .expect_error("--machine-price is -1");
+}
+
+#[test]
+fn plan_with_three_zones_has_a_third_of_its_machines_spare_and_init_refuses_a_merged_zone() {
+    let directory = tempfile::tempdir().unwrap();
+    let run = |arguments: &str| run_command(create_command(arguments).current_dir(directory.path()), b"");
+    let [without_zones, with_zones] = [1, 3].map(|zone_count| {
+        let arguments = format!("plan --json --clients 10000000 --machine-cpus 64 --scan-rate 2 --zones {zone_count}");
+        run(&(arguments + " --output plan")).expect_exit_code(0).parse_lines().remove(0)
+    });
+    let get_count = |report: &serde_json::Value, field: &str| report[field].as_u64().unwrap();
+    assert_eq!(get_count(&with_zones, "machines_per_cell"), 3 * get_count(&with_zones, "spare_machines_per_cell"));
+    assert!(get_count(&with_zones, "machine_count") > get_count(&without_zones, "machine_count"));
+    run("plan --scan-rate 2 --zones 2").expect_error("--zones is 2");
+
+    let names = with_zones["placement"]["hosts"].as_object().unwrap().keys();
+    let addresses: String = names.enumerate().map(|(index, name)| format!("192.0.2.{index} {name}\n")).collect();
+    std::fs::write(directory.path().join("addresses"), addresses).unwrap();
+    let create_site = |party: &str, name: &str| {
+        run(&format!("init site --dir {name}-{party} --party {party} --plan plan --addresses addresses"))
+    };
+    ["a", "publisher"].into_iter().for_each(|party| drop(create_site(party, "valid").expect_exit_code(0)));
+    let path = directory.path().join("plan/placement.toml");
+    std::fs::write(&path, std::fs::read_to_string(&path).unwrap().replace("zone-2", "zone-1")).unwrap();
+    ["a", "publisher"]
+        .into_iter()
+        .for_each(|party| create_site(party, "merged").expect_error("are both in zone zone-1"));
+}
+
+#[test]
+fn plan_in_deploy_is_current() {
+    let (directory, output) = (Path::new("../../deploy/plan-40-million"), tempfile::tempdir().unwrap());
+    let mut command = std::process::Command::new(directory.join("generate"));
+    assert!(command.arg(output.path()).env("BLINDLIST", env!("CARGO_BIN_EXE_blindlist")).status().unwrap().success());
+    for name in ["plan.txt", "spec.toml", "placement.toml"] {
+        let [actual, expected] =
+            [directory, output.path()].map(|path| std::fs::read_to_string(path.join(name)).unwrap());
+        assert_eq!(actual, expected, "{name} is outdated; run deploy/plan-40-million/generate");
+    }
 }
 
 #[test]

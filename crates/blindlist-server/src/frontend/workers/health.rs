@@ -90,6 +90,11 @@ impl WorkerHealth {
         self.workers[worker_index].node_index
     }
 
+    /// Returns the versions in the last status of each worker.
+    pub fn iter_held_versions(&self) -> impl Iterator<Item = VersionKey> + Clone {
+        self.workers.iter().flat_map(|worker| worker.status.held.iter().copied())
+    }
+
     pub fn get_worker_count(&self) -> usize {
         self.workers.len()
     }
