@@ -42,6 +42,7 @@ impl OperatorLink {
 
     /// Sends the requests of `link_profile`, which have `shape`. A group that is being left gets its release as before.
     pub fn set_link_profile(&mut self, link_profile: &LinkProfile, shape: Shape) {
+        self.end_trial();
         self.trust = self.trust.with_link_profile(link_profile).into();
         self.outage = OutageDetector::new(link_profile);
         if std::mem::replace(&mut self.shape, shape) != shape && self.has_group() {

@@ -115,7 +115,7 @@ impl OperatorLink {
     }
 
     pub fn is_connected(&self) -> bool {
-        self.members.iter().all(Member::is_serving)
+        (0..self.members.len()).all(|member_index| self.get_own_member(member_index).is_serving())
     }
 
     /// Returns whether every member has admitted the client under its ticket, so that they can answer for each other.

@@ -51,6 +51,12 @@ impl OperatorLink {
         self.trial.as_ref().is_some_and(|trial| trial.member_index == member_index)
     }
 
+    /// Returns the member of the client's own group, even if a trial has displaced it.
+    pub(super) fn get_own_member(&self, member_index: usize) -> &Member {
+        let trial = self.trial.as_ref().filter(|trial| trial.member_index == member_index);
+        trial.map_or(&self.members[member_index], |trial| &trial.displaced)
+    }
+
     /// Returns the address of the group's frontend that a trial has displaced until it ends.
     pub fn get_displaced_address(&self) -> Option<SocketAddr> {
         Some(self.trial.as_ref()?.displaced.link.get_address())
