@@ -102,6 +102,7 @@ impl Arguments {
         spec.generation.number = self.generation.get();
         let default_count = if self.zones > 1 { STORE_COUNT } else { spec.publisher_count };
         spec.publisher_count = self.publishers.map_or(default_count, NonZeroUsize::get);
+        ensure!(self.zones == 1 || spec.publisher_count > 1, "--publishers is 1; with --zones, expected at least 2");
         spec.validate()?;
         Ok(spec)
     }
