@@ -6,6 +6,7 @@ import signal
 import sys
 import tempfile
 import time
+from dataclasses import replace
 from pathlib import Path
 
 import catalog
@@ -22,6 +23,9 @@ def create_parser() -> argparse.ArgumentParser:
     parser.add_argument("--changed", metavar="COMMIT", help="select the jobs for the files that differ from COMMIT")
     parser.add_argument("--list", action="store_true", help="print the jobs; the tests are those of the last build")
     parser.add_argument("--no-build", action="store_true", help="use the existing build of the workspace")
+    parser.add_argument(
+        "--repeat", type=int, default=1, metavar="COUNT", help="run each test COUNT times; all must pass"
+    )
     parser.add_argument(
         "--control", action="store_true", help="leave out the scenarios' triggers, so that all must pass"
     )
@@ -42,6 +46,12 @@ def serialize_real_time_jobs(jobs: list[Job]) -> list[Job]:
     for job in filter(Job.is_real_time, jobs):
         job.cpu_class, job.cpu_count, job.reserved_share = CpuClass.EXCLUSIVE, len(os.sched_getaffinity(0)) + 1, 1
     return [job for job in jobs if not matches_any(job.name, ["scenarios", "prepare/scenarios"])]
+
+
+def repeat_tests(jobs: list[Job], count: int) -> list[Job]:
+    """Adds `count - 1` copies of each test, check and scenario. No job depends on those."""
+    tests = list(filter(Job.is_real_time, jobs))
+    return jobs + [replace(job, name=f"{job.name} #{number}") for number in range(2, count + 1) for job in tests]
 
 
 def list_built_test_jobs() -> list[Job]:
@@ -106,16 +116,19 @@ def main() -> int:
             job.command, job.list_further_jobs = ["true"], list_built_test_jobs
 
     set_environment(is_isolated)
-    execution = Execution(
-        create_log_directory(), is_isolated, lambda job: select_jobs(job.list_further_jobs()) if selects_tests else []
-    )
+
+    def list_further_jobs(job: Job) -> list[Job]:
+        return repeat_tests(select_jobs(job.list_further_jobs()), options.repeat) if selects_tests else []
+
+    execution = Execution(create_log_directory(), is_isolated, list_further_jobs)
     if not is_isolated:
         execution.skip_notices.add("SKIPPED: scenarios: this user cannot create namespaces")
     print(f"The logs are in {execution.log_directory}.")
     signal.signal(signal.SIGTERM, signal.default_int_handler)
-    execution.run_jobs(jobs)
+    execution.run_jobs(repeat_tests(jobs, options.repeat))
 
     def get_repeat_arguments(name: str) -> list[str]:
+        name = name.partition(" #")[0]
         selection = ["--changed", options.changed] if name == "tests/crates" else [name]
         return ["--control"] * options.control + selection
 
