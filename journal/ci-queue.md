@@ -101,3 +101,45 @@ A clean clone on 32 CPUs took about 18 minutes, partly beside other browser test
 | Firefox, "holds the last hop of a redirect" | `browsingContext.create` never responded. It waits until its tab is selected, and the extension also selects and closes tabs | Tabs are created in the background, and then activated |
 
 The page that did not load in Firefox in the first run recurred once under load, with the old way to open tabs. With the new one that test passed in five runs of five; its failure now prints the tabs.
+
+## `interrupted_restore_splits_history.py --split`
+
+It was the only failure of a run on a clean clone, which took 1,129 s. Its log was lost, so the output of `.ci/run` now ends with each failure's cause. `--repeat` runs a job many times.
+
+It failed 4 of 197 repetitions, with the same exit status. The script waited until all nodes were ready, took the publisher's version, and waited for every node to report exactly that.
+A publisher is ready once it leads and holds a version, which after a restore is the base, and it can report the restore's first version later than the stores. In both runs that printed the versions,
+the script waited for version 2 while all seven nodes had 2^47. So the script was wrong, and the system was not. It now waits until all replicas are ready at one version. A store is never ready at a base.
+It then passed SPLIT_COUNT of SPLIT_COUNT repetitions, at a load average of about 100.
+
+The other changes come from reading. None of these races was seen to fail, and no assertion has changed.
+
+| Test | Race | Change |
+|---|---|---|
+| `intact_publisher_yields_to_old_disk`, `loading_store_yields_intact_disk`, `lost_manifest_blocks_lane_deltas` | The same, or a renewal after the awaited version | The same wait. Its timeout is that of readiness, 60 s, where the wait for equal versions had 20 s |
+| `abandoned_seed_restarts_store` | It could expect only the base of the returning store | It expects the highest version of the other nodes |
+| `old_disk_blocks_restore`, `late_survivor_stops_restore`, `losing_proposal_stalls_store` | A step of the setup waited for one number, which a renewal can pass | That number or a higher one |
+| `copied_disks_reuse_number`, `publisher_copy_unusable_after_cold_start` | They copied the directories of running nodes, which rename temporary files | The node is paused meanwhile |
+| `bit_flip_loses_confirmed_removal` | It read the mappings of a process that had just started, and may unmap one | The same |
+| `replacement_in_turn_loses_history` | It erased a disk 0.2 s after the node's last response | It waits for the process to exit |
+| `revocation_covers_an_expired_key_and_blocks_its_renewal` | Its delegation had to be signed within 1 to 2 s | It expires after 6 s, and the test waits 7 s |
+
+These ran beside compilers, at a load average of 50 to 190 on 24 CPUs, without a failure: 22 cases of `stores`, 25 of `embed` and `operator`, 25 of `keys`, `feeds`, `publisher` and the upgrades, and about 100 cluster tests, once each.
+The browser shards passed ten runs: Firefox's `faults lookups` three, its `warnings` one, and each of Chromium's two. Firefox's page that did not load did not recur, and is still unexplained.
+So few runs exclude only frequent failures. Some scenarios still copy the prefilter directory of a running publisher, at times when it has no version to write.
+
+## The order of the queue
+
+Jobs started widest first. The 19 exclusive jobs with four CPUs then kept `checks/portability` waiting for 830 s, and left one of the five exclusive pairs idle.
+The model has the real scheduler, the recorded durations, an empty cache of releases and 15 further scenarios. Without those it gives 1,200 s for the run that took 1,129 s.
+
+| Order | Share of a pair that a background job reserves | Modelled seconds, mean of two perturbed runs |
+|---|---|---|
+| Widest first | 1/2 | 1,214 |
+| Longest first | 1/2 | 1,192 |
+| Longest first (chosen) | 1/4 | 1,145 |
+
+None of 48 combinations was faster, of four orders, four to six exclusive pairs, both shares, and browser shards that yield idle time to the compilers.
+
+**Open: no order reaches 15 minutes.** The jobs use 24,000 CPU seconds, and the exclusive ones reserve about 7,000 more that stay idle, which is 970 s on 32 CPUs without any gap.
+Compilers could use that idle time, but would disturb the tests that assert timing. The largest jobs are `tests/workspace` (3,100 CPU seconds), the build (2,800), the planted bugs (2,600), the releases (1,700),
+the package (1,500) and the cross builds (1,300). Where a read cannot be known to be cached, as on Windows, the client still starts a thread for each check.
