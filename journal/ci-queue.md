@@ -109,7 +109,7 @@ It was the only failure of a run on a clean clone, which took 1,129 s. Its log w
 It failed 4 of 197 repetitions, with the same exit status. The script waited until all nodes were ready, took the publisher's version, and waited for every node to report exactly that.
 A publisher is ready once it leads and holds a version, which after a restore is the base, and it can report the restore's first version later than the stores. In both runs that printed the versions,
 the script waited for version 2 while all seven nodes had 2^47. So the script was wrong, and the system was not. It now waits until all replicas are ready at one version. A store is never ready at a base.
-It then passed SPLIT_COUNT of SPLIT_COUNT repetitions, at a load average of about 100.
+It then passed 241 of 241 repetitions, at a load average of about 100.
 
 The other changes come from reading. None of these races was seen to fail, and no assertion has changed.
 
@@ -123,13 +123,13 @@ The other changes come from reading. None of these races was seen to fail, and n
 | `replacement_in_turn_loses_history` | It erased a disk 0.2 s after the node's last response | It waits for the process to exit |
 | `revocation_covers_an_expired_key_and_blocks_its_renewal` | Its delegation had to be signed within 1 to 2 s | It expires after 6 s, and the test waits 7 s |
 
-These ran beside compilers, at a load average of 50 to 190 on 24 CPUs, without a failure: 22 cases of `stores`, 25 of `embed` and `operator`, 25 of `keys`, `feeds`, `publisher` and the upgrades, and about 100 cluster tests, once each.
+These ran beside compilers, at a load average of 50 to 190 on 24 CPUs, without a failure: the 55 shared cases of `stores`, 22 of them again after the changes, 25 of `embed` and `operator`, and 26 of `keys`, `feeds`, `publisher` and the upgrades.
 The browser shards passed ten runs: Firefox's `faults lookups` three, its `warnings` one, and each of Chromium's two. Firefox's page that did not load did not recur, and is still unexplained.
 So few runs exclude only frequent failures. Some scenarios still copy the prefilter directory of a running publisher, at times when it has no version to write.
 
 ## The order of the queue
 
-Jobs started widest first. The 19 exclusive jobs with four CPUs then kept `checks/portability` waiting for 830 s, and left one of the five exclusive pairs idle.
+Jobs started widest first. The exclusive jobs with over two CPUs then kept `checks/portability` waiting for 830 s, and left one of the five exclusive pairs idle.
 The model has the real scheduler, the recorded durations, an empty cache of releases and 15 further scenarios. Without those it gives 1,200 s for the run that took 1,129 s.
 
 | Order | Share of a pair that a background job reserves | Modelled seconds, mean of two perturbed runs |
@@ -143,3 +143,11 @@ None of 48 combinations was faster, of four orders, four to six exclusive pairs,
 **Open: no order reaches 15 minutes.** The jobs use 24,000 CPU seconds, and the exclusive ones reserve about 7,000 more that stay idle, which is 970 s on 32 CPUs without any gap.
 Compilers could use that idle time, but would disturb the tests that assert timing. The largest jobs are `tests/workspace` (3,100 CPU seconds), the build (2,800), the planted bugs (2,600), the releases (1,700),
 the package (1,500) and the cross builds (1,300). Where a read cannot be known to be cached, as on Windows, the client still starts a thread for each check.
+
+## The dashboard and the alerts
+
+The scenario `Healthy` of `checks/alert-rules` now has a feed, and ends by running each query of the dashboard. Grafana itself has never rendered it.
+The exact verdict on stopping a node needs the reports of its peers, so the dashboard shows the spare nodes of each role, and refers to `status`.
+
+The check requires a scenario for each fault of the simulator, and two new faults had none. A stalled disk of a worker or publisher fired no alert that names a cause, and now fires `DiskErrors`.
+That has a test with `promtool`. Its scenario on real processes, which CI does not run, has not passed yet: in both attempts, at load averages of 200 to 480, other alerts fired before the fault, and `Healthy` failed too.

@@ -253,6 +253,7 @@ SCENARIOS = {
     "Pause-repeated": Scenario(pause_repeatedly, Alert("TicksSkipped", WORKER)),
     "SlowJobs-worker": Scenario(partial(delay_jobs, WORKER, "compute", 3), Alert("WorkerSlow", WORKER)),
     "SlowJobs-store": Scenario(partial(delay_jobs, STORE, "disk", 600), Alert("StoreSlow", STORE)),
+    "StalledDisk": Scenario(partial(delay_jobs, WORKER, "disk", 600), Alert("DiskErrors", WORKER), 15),
     "ClockStep": Scenario(
         lambda _: Path("clock-offset").write_text("+3d"), Alert("ClockWrong", STORE), prepare=start_with_settable_clock
     ),
@@ -287,4 +288,5 @@ SCENARIOS = {
 
 # Variants that only hold other faults, and faults that look like one of `SCENARIOS` from outside the process.
 # A disk or mirror from before a restore is an old copy, like `Backup`; scenarios/ has them on real processes.
-OTHER_FAULTS = {"Hosts", "Attack", "CrashInJob", "Suspend", "Backup", "Abandoned", "AbandonedMirror"}
+# A removal from a pool is a step of the runbook, after which the worker is no target.
+OTHER_FAULTS = {"Hosts", "Attack", "CrashInJob", "Suspend", "Backup", "Abandoned", "AbandonedMirror", "RemovedFromPool"}

@@ -59,11 +59,13 @@ groups:
 
       # Machines
       - alert: BlindlistDiskErrors
-        expr: increase(blindlist_disk_errors_total[10m]) > 0
+        expr: >-
+          increase(blindlist_disk_errors_total[10m]) > 0
+          or max without (cause) (blindlist_not_ready_cause{cause="disk_stalled"})
         labels: {severity: warning, kind: cause}
         annotations:
           runbook: docs/operations.md#replace-a-machine
-          summary: The disk of {{ $labels.node }} is full or fails.
+          summary: The disk of {{ $labels.node }} is full, fails or stalls.
       - alert: BlindlistMemoryFault
         expr: >-
           increase(blindlist_table_mismatches_total[1h]) > 0

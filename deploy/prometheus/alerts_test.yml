@@ -146,12 +146,14 @@ tests:
       - {series: 'blindlist_disk_errors_total{instance="full"}', values: 0x25 1x5}
       - {series: 'blindlist_damaged_files_total{instance="healthy"}', values: 0x30}
       - {series: 'blindlist_damaged_files_total{instance="failing"}', values: 0x25 1x5}
+      - {series: 'blindlist_not_ready_cause{instance="stalled", cause="disk_stalled"}', values: 1x30}
     promql_expr_test:
       - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
         eval_time: 30m
         exp_samples:
           - {labels: '{alertname="BlindlistDamagedFiles", instance="failing"}', value: 1}
           - {labels: '{alertname="BlindlistDiskErrors", instance="full"}', value: 1}
+          - {labels: '{alertname="BlindlistDiskErrors", instance="stalled"}', value: 1}
   - interval: 1m
     input_series:
       - {series: 'blindlist_delegation_expiry_timestamp_seconds{instance="healthy"}', values: 1900000x30}

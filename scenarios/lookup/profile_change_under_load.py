@@ -24,7 +24,9 @@ def test_profile_change():
     )
     assert wait_until(lambda: cluster.get_details("b-frontend-1")["confirmed_lease_count"] == 500, 90), "no load"
 
-    options = "" if IS_CONTROL else f"--tick-ms 5000 --stripes {get_option('stripes', 4)} --max-records {2 * record_count}"
+    options = (
+        "" if IS_CONTROL else f"--tick-ms 5000 --stripes {get_option('stripes', 4)} --max-records {2 * record_count}"
+    )
     command = f"blindlist resize --dir cluster {options}"
     resize = subprocess.Popen(command.split())
     if not IS_CONTROL:
