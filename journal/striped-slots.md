@@ -64,4 +64,4 @@ newest version collects only its most specific record, since the client is sure 
 - Long details time out: 0.5% of the matches [at full size](time-breakdown.md), and up to 13% in the [independent check](independent-check-0.3.0.md), both with a version about every six ticks. The target is 0.1%, with a version every ten.
 - `plan --stripes 4` uses the constants that were measured with whole records. For 40M clients it finds the sending thread of a worker to be the limit, not the scan.
 - `replay`'s checker expects every match, so it reports a result that lacks a less specific match as wrong. `load` accepts that with stripes, whatever the cause.
-- A running deployment cannot change its stripes, since that is a new link profile.
+- A running deployment changes its stripes with its [link profile](link-profile-change.md).

@@ -14,7 +14,8 @@ from common import IS_CONTROL, Cluster, get_option, print_log, run_isolated, run
 def test_profile_change():
     record_count, node = get_option("records", 20_000), get_option("node", "a-worker-0")
     cluster = Cluster(
-        f"--profile fleet --tick-ms 6000 --clients 600 --synthetic {record_count - 1000} --max-records {record_count}"
+        "--profile fleet --tick-ms 6000 --stripes 1 --clients 600 "
+        f"--synthetic {record_count - 1000} --max-records {record_count}"
     )
     client_file = open("cluster/public/client.toml").read()
     load = cluster.start_load(

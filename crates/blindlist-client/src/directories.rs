@@ -180,7 +180,7 @@ impl DirectoryTracker {
             self.confirmation = None;
             if id.serial > self.confirmed.serial {
                 // From its owner, so that the operator that names a directory cannot see which clients lack it.
-                self.start_confirmation(now.time, trust.link_profile(), operator, Some(id));
+                self.start_confirmation(now.time, link.link_profile(), operator, Some(id));
             }
             return;
         };

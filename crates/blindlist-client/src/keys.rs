@@ -151,7 +151,7 @@ impl KeyTracker {
 
     /// Confirms the statement that the operator of `link` names, and selects the download from that operator.
     pub fn select_object(&mut self, now: Time, link: &OperatorLink) {
-        let (source, link_profile) = (link.operator, self.trust.link_profile());
+        let (source, link_profile) = (link.operator, link.link_profile());
         let (own, peer) = (Party::from(source), Party::from(source.other()));
         let may_fetch_peer =
             now - self.start_time > OWNER_TICKS * link_profile.request_interval() + 2 * link_profile.deadline();

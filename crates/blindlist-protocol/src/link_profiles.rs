@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::error::check_range;
 use crate::messages::Message;
+use crate::messages::client::ClientLayout;
 use crate::{ConfigError, Generation, LinkProfile, Signable, TableLayout};
 
 /// The one or two link profiles that are in service, signed by the publisher's root.
@@ -119,6 +120,7 @@ impl LinkProfiles {
         check_range("format_version", self.format_version, Self::FORMAT_VERSION..=Self::FORMAT_VERSION)?;
         check_range("newest_percent", self.newest_percent, 0..=100)?;
         self.iter().try_for_each(|profile| generation.check_link_profile(profile))?;
+        self.iter().try_for_each(|profile| ClientLayout::new(profile).map(drop))?;
         let Some(previous) = &self.previous else { return Ok(()) };
         let serial = previous.serial.saturating_add(1);
         check_range("the newest link profile's serial", self.newest.serial, serial..=serial)?;

@@ -1,7 +1,7 @@
 //! The hosts of a deployment and their state.
 
 use std::cell::RefCell;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Debug;
 use std::net::SocketAddr;
 use std::rc::Rc;
@@ -71,6 +71,8 @@ pub struct Cluster {
     pub(crate) membership: Membership,
     /// Of all that have been signed, the profile with the longest tick.
     pub(crate) slowest_profile: LinkProfile,
+    /// The paused servers that reload when they resume.
+    pub(crate) pending_reloads: BTreeSet<HostId>,
     nodes: Vec<NodeId>,
     /// When each process last started or resumed, if it is running.
     running_since: Vec<Option<Time>>,
@@ -135,6 +137,7 @@ impl Cluster {
             }
         });
         Self {
+            pending_reloads: BTreeSet::new(),
             slowest_profile: environment.trust.link_profile().clone(),
             world,
             environment,
@@ -302,6 +305,9 @@ impl Cluster {
             HostState::Paused | HostState::Suspended => self.world.resume_host(host),
         }
         self.running_since[host] = Some(self.get_time());
+        if self.pending_reloads.remove(&host) {
+            self.reload_topology(host);
+        }
         self.world.with_node(host, |process, now| {
             if let (HostState::Suspended, Process::Client(client)) = (state, process) {
                 client.handle_wake(now);

@@ -200,7 +200,7 @@ impl Parameters {
     }
 
     /// Draws another tick, stripe count or depth, or several of them.
-    pub fn draw_profile_change(&mut self, random: &mut dyn Random) {
+    pub(crate) fn draw_profile_change(&mut self, random: &mut dyn Random) {
         let first = self.spec.create_link_profile();
         let tick_ms = match first.request_interval_ms {
             250 | 1000 => 500,

@@ -74,6 +74,10 @@ pub fn draw_seed_plan(seed: u64) -> SeedPlan {
     if parameters.spec.generation.get_slot_kind() == SlotKind::Located && random.next_below(2) == 0 {
         parameters.use_stripes();
     }
+    // The proxy of an intercepted run knows only the first profile.
+    if random.next_below(5) == 0 && !parameters.is_intercepted {
+        parameters.draw_profile_change(&mut random);
+    }
     SeedPlan { schedule, parameters, has_idle_run, run_seed }
 }
 
@@ -129,6 +133,7 @@ pub fn compare_with_idle_run(
 
 fn run_schedule(seed: u64, parameters: Parameters, schedule: Schedule) -> Result<Simulation, Violation> {
     let (mut random, time_scale) = (SeededRandom::new(!seed), parameters.get_time_scale());
+    let mut profile_change = parameters.profile_change;
     let mut simulation = Simulation::new(seed, parameters);
     // Some runs have faults from the very first start.
     if schedule.is_tolerated() || random.next_below(4) != 0 {
@@ -143,7 +148,12 @@ fn run_schedule(seed: u64, parameters: Parameters, schedule: Schedule) -> Result
     let end = simulation.cluster().get_time() + FAULT_PERIOD * time_scale;
     let restore_gap = Duration::ZERO..=FAULT_PERIOD * time_scale * 2 / 3;
     let mut restore_time = simulation.cluster().get_time() + draw_duration(&mut random, &restore_gap);
+    let change_gap = Duration::ZERO..=FAULT_PERIOD * time_scale / 2;
+    let change_time = simulation.cluster().get_time() + draw_duration(&mut SeededRandom::new(seed ^ 1), &change_gap);
     while simulation.cluster().get_time() < end {
+        if let Some(change) = profile_change.take_if(|_| simulation.cluster().get_time() >= change_time) {
+            simulation.begin_profile_change(change);
+        }
         if schedule == Schedule::Restores && simulation.cluster().get_time() >= restore_time {
             scheduler.restore_version(&mut simulation)?;
             restore_time = simulation.cluster().get_time() + draw_duration(&mut random, &restore_gap);

@@ -19,6 +19,8 @@ pub(super) enum ProfileState {
     /// New links have sent no slot.
     #[default]
     Undrawn,
+    /// A group drains, and still answers the slots in flight. With a long tick there are none.
+    Draining,
     /// A group does not admit the profile. The client has last joined because of these listings.
     Drained([ProfileListing; 2]),
     /// The links look for groups of a drawn profile. It `is_fallback` if those of the other profile were full.
@@ -40,7 +42,7 @@ impl ClientNode {
                 self.profiles.as_ref().is_none_or(|profiles| !profiles.is_outdated()) && !self.is_group_drained()
             }
             ProfileState::Settled => true,
-            ProfileState::Drained(_) | ProfileState::Moving { .. } => false,
+            ProfileState::Draining | ProfileState::Drained(_) | ProfileState::Moving { .. } => false,
         }
     }
 
@@ -62,8 +64,11 @@ impl ClientNode {
         let is_new = previous_state == ProfileState::Undrawn && listings.iter().all(|listing| listing.serial > 0);
         let needs_choice = is_drained || is_full || is_new;
         self.profiles.iter_mut().for_each(|profiles| profiles.select_objects(needs_choice));
-        // With a short tick, slots are in flight that a draining group still answers.
-        let profiles = self.profiles.as_ref().filter(|_| needs_choice && !self.slots.has_requests());
+        if is_drained && self.slots.has_requests() {
+            self.profile_state = ProfileState::Draining;
+            return false;
+        }
+        let profiles = self.profiles.as_ref().filter(|_| needs_choice);
         let excluded_serial = is_full.then_some(previous_serial);
         let drawn =
             profiles.and_then(|profiles| profiles.draw_profile(&self.links, excluded_serial, &mut *self.random));
@@ -73,11 +78,13 @@ impl ClientNode {
                 link.restrict_groups(listing.get_groups(serial));
             }
         }
-        let is_admitted = self.links.iter().all(|link| link.has_group() && link.get_serving_mask() != 0);
+        // A frontend that has just restarted admits clients before it hears its workers.
+        let can_serve = |link: &OperatorLink| link.get_serving_mask() != 0 && link.get_newest_listed_number().is_some();
+        let is_admitted = self.links.iter().all(|link| link.has_group() && can_serve(link));
         self.profile_state = match (&drawn, previous_state) {
             (Some(_), _) => ProfileState::Moving { is_fallback: is_full },
             (None, _) if is_drained => ProfileState::Drained(listings),
-            (None, ProfileState::Drained(_)) => ProfileState::Moving { is_fallback: false },
+            (None, ProfileState::Draining | ProfileState::Drained(_)) => ProfileState::Moving { is_fallback: false },
             (None, ProfileState::Moving { .. }) if is_admitted => ProfileState::Settled,
             (None, state) => state,
         };
@@ -90,7 +97,11 @@ impl ClientNode {
         }
         // An operator that lists no common profile gets one join for each listing, and then the pace of the tick.
         let is_interrupted = self.profile_state != previous_state && !self.is_profile_served();
-        let must_join = has_new_profile || is_interrupted && self.mode == Mode::Querying && self.has_join_phase();
+        // A join that is under way continues, so that the first slot after a change of network still follows at once.
+        let must_join = match self.mode {
+            Mode::Joining { .. } => !self.has_join_phase(),
+            mode => has_new_profile || is_interrupted && mode == Mode::Querying && self.has_join_phase(),
+        };
         if must_join {
             self.start_joining(now, JoinReason::Start);
         }
@@ -107,7 +118,7 @@ impl ClientNode {
     }
 
     fn set_link_profile(&mut self, link_profile: &LinkProfile) {
-        let layout = ClientLayout::new(link_profile).expect("every valid successor of a profile has a layout");
+        let layout = ClientLayout::new(link_profile).expect("verified profiles have a layout");
         self.profile_trust = self.shared.trust.with_link_profile(link_profile).into();
         self.links.iter_mut().for_each(|link| link.set_link_profile(link_profile, layout.request_shape));
         self.slots.set_link_profile(link_profile, layout);

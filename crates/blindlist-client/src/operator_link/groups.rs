@@ -13,6 +13,10 @@ use super::outage::OutageDetector;
 pub(super) const ALL_GROUPS: Range<u32> = 0..u32::MAX;
 
 impl OperatorLink {
+    pub fn link_profile(&self) -> &LinkProfile {
+        self.trust.link_profile()
+    }
+
     /// Returns whether the operator's directory has a group whose index is in `groups`.
     pub fn has_group_in(&self, groups: &Range<u32>) -> bool {
         self.whole_directory.groups.iter().any(|group| groups.contains(&group.index))

@@ -4,6 +4,7 @@ use std::path::PathBuf;
 
 use blindlist_api::ApiError;
 use blindlist_protocol::{DeploymentSpec, LinkProfiles, Party, Signed};
+use blindlist_server::create_batch_layout;
 
 use super::{RootKey, Site};
 use crate::config::{create_invalid_file_error, get_link_profiles_file, read_link_profiles, read_toml, replace_toml};
@@ -23,7 +24,8 @@ impl Site {
     pub fn check_link_profiles(&self, link_profiles: &LinkProfiles) -> Result<(), ApiError> {
         let spec: DeploymentSpec = read_toml(&self.get_public_file("spec"))?;
         link_profiles.validate(&spec.generation)?;
-        Ok(spec.settings.validate(&link_profiles.newest)?)
+        spec.settings.validate(&link_profiles.newest)?;
+        Ok(create_batch_layout(&link_profiles.newest, &spec.settings).map(drop)?)
     }
 
     /// Signs `link_profiles` as the publisher, and returns the path of their file.

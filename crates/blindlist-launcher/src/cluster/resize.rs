@@ -69,13 +69,13 @@ impl LocalCluster {
         };
         let (link_profile, topologies) = (target.newest.clone(), self.read_topologies()?);
         let check_target = || -> Result<(), ConfigError> {
-            target.validate(&self.read_spec().map_err(|error| ConfigError::Invalid(error.to_string()))?.generation)?;
             link_profile.check_layout(target.create_layout(geometry))?;
             topologies.iter().try_for_each(|topology| {
                 topology.validate(&link_profile)?;
                 topology.settings.get_layout_limits(target.serial).check_geometry(geometry)
             })
         };
+        self.get_site().check_link_profiles(&target).map_err(|error| refuse(&error))?;
         check_target().map_err(|error| refuse(&error))?;
         let is_remote = self.file.processes.iter().any(|entry| entry.host.is_some());
         if is_remote && (link_profile != present.newest || present.previous.is_some()) {

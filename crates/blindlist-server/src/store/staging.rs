@@ -9,7 +9,7 @@
 
 use std::time::Duration;
 
-use blindlist_protocol::{MIN_LIVE_VERSIONS, VersionId};
+use blindlist_protocol::{MIN_LIVE_VERSIONS, TableLayout, VersionId};
 use blindlist_runtime::{Now, Time};
 
 use super::cells::Cells;
@@ -40,12 +40,16 @@ struct Replacement {
     version: VersionId,
 }
 
-/// Returns false if the staged version changes the layout beyond what the operator's configuration allows.
+/// Returns false if the staged version resizes the table beyond what the operator's configuration allows.
+///
+/// The stripes take no part: new link profiles may arrive after the version was built, and would stop it for ever.
 fn is_within_limits(replica: &Replica) -> bool {
-    let new_layout = replica.summary().layout.filter(|&layout| Some(layout) != replica.get_saved_layout());
-    new_layout.is_none_or(|layout| {
-        replica.get_layout_limits().check_geometry(layout.geometry).is_ok()
-            && replica.trust().get_link_profiles().check_layout(layout).is_ok()
+    let get_geometry = |layout: Option<TableLayout>| layout.map(|layout| layout.geometry);
+    let new_geometry =
+        get_geometry(replica.summary().layout).filter(|&new| Some(new) != get_geometry(replica.get_saved_layout()));
+    new_geometry.is_none_or(|geometry| {
+        replica.get_layout_limits().check_geometry(geometry).is_ok()
+            && replica.trust().get_link_profiles().iter().all(|profile| geometry.depth() <= profile.max_depth)
     })
 }
 

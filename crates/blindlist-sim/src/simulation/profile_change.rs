@@ -122,6 +122,11 @@ impl Simulation {
     }
 
     fn reload_all_servers(&mut self) {
-        self.cluster.find_servers(|_| true).into_iter().for_each(|host| self.cluster.reload_topology(host));
+        for host in self.cluster.find_servers(|_| true) {
+            match self.cluster.get_running_since(host) {
+                Some(_) => self.cluster.reload_topology(host),
+                None => _ = self.cluster.pending_reloads.insert(host),
+            }
+        }
     }
 }

@@ -44,6 +44,7 @@ fn every_seed_keeps_every_promise() {
         ("restores", 40),
         ("seeds with stripes", 25),
         ("seeds with resizes", 40),
+        ("changes of the link profile", 15),
         ("seeds with a 30 s tick", 3),
         ("seeds with hundreds of clients", 3),
         ("seeds with misbehaving sessions", 25),
@@ -75,6 +76,12 @@ fn seed_determines_the_whole_run() {
     for seed in 0..2 {
         assert_eq!(run_seed(seed).unwrap(), run_seed(seed).unwrap());
     }
+}
+
+/// A resize is staged when the stores reload link profiles with other stripes.
+#[test]
+fn new_link_profiles_stop_no_staged_resize() {
+    assert_eq!(run_seed(334).unwrap().get_count("changes of the link profile"), 1);
 }
 
 /// The stores' clocks are slow, and lose more than a step of the simulator within the freshness bound of 200 s.

@@ -1,0 +1,61 @@
+# A change of the link profile
+
+**Problem.** The tick, the stripe count and `max_depth` fix the size and time of every client message, and were constant for a deployment's life. An upgraded `fleet` could not get
+stripes, and a list could double only once. A second set of workers, or a new file in every browser, is what [one deployment](one-deployment.md) set out to end.
+[The protocol](../docs/protocol.md#link-profiles) has the result, and [the runbook](../docs/operations.md#change-the-link-profile) the steps.
+
+## Options
+
+| Question | Choice | Rejected, and why |
+|---|---|---|
+| Where the signed profiles are | `link-profiles.toml` at the nodes, and a lane object for clients | In `trust.toml`, as [planned](formats-0.3.0.md): every comparison of trust files would need an exception, and a client's first request would show the age of its file. That field and `LinkProfile`'s own signature are gone |
+| Which group serves which | Two numbers in the topology, announced in a frame of each response | In the directory: each step would need the offline root, and a client needs several ticks to fetch one, so that it could not stop before its group does |
+| Profiles of one frontend | One for the life of the process. A drained group restarts | Both at once would need no drain. But phases, leases, rate limits and worker links all depend on the tick, so it doubles the frontend's state. **Not built** |
+| A deployment with one group | The group drains in place, and its clients wait without slots | A temporary second group needs keys, ports and two drains |
+| When a drained group switches | When the operator states it | A timer in the frontend: its workers would need the same timer |
+| Two stripe counts | `stripe_count = 5`, reached and left by replacing the table | Adding stripes to a table in place saves two downloads, and needs a second kind of patch. The price is up to 3.5 times the memory of whole records, by calculation |
+| A client's first slot afterwards | At a random phase of the new tick | At once: after a doubled tick all clients would lie in half of the phases, whose batches have a quarter of spare room |
+| Weights | One percentage. A client whose groups are all full takes the other profile | New weights for each group that moves: each needs the offline root |
+| The size limit | A node checks a *peer's* file against its own profiles | Inside the verification of every manifest, as before: a client in the first profile, and `export`, would refuse every deeper table |
+| Queued checks | Their timeout counts from their start, and has two ticks and two deadlines more during a move | A fixed extension for each move, which an operator could repeat without end |
+
+## What failed
+
+- **Diffs of a striped table dropped the whole records,** which no worker needed until now. With both layouts, a worker could then get no version but the newest, and lookups stopped after the freshness bound.
+  The first run of real processes passed, since no version arrived at that step. The simulator found it.
+- **Stores first refused to vote for a layout that lacked a profile's stripes.** A resize that was staged just before they reloaded then stopped all publication for ever (seed 334). They now check only the depth,
+  and the publisher refuses a resize while a store has other profiles.
+- **A restored backup has the stripes of its time.** The first version after a restore now takes those of the profiles.
+- **A client joined again as soon as it heard of the drain,** which ends its responses. With a tick between 250 ms and the deadline that lost the slots in flight (seeds 164 and 171). It also sent slots to a restarted
+  frontend that had not heard its workers (188).
+- **In profile `small`, 11 of 416 checks timed out** while its only group moved, as their timeout is 3 s. That led to the longer timeout, and to probes that detect the restart at once.
+- **The publisher's limit on an upload** came from the profile at its start, so it refused a large update after the depth had grown.
+
+## Measurements
+
+Zen 5, build profile `dev`, on loopback beside other load. `scenarios/lookup/profile_change_under_load.py`: 500 clients, 100 checks a second, a version every 15 s, one group, and the tick from 6 s to 5 s.
+
+| Run | Slots on time | Refused or wrong | Wait for a listed URL, median and maximum |
+|---|---|---|---|
+| Stripes from 1 to 4, capacity from 20,000 to 40,000, a worker killed or the publisher killed | 5,396 of 5,396; 5,452 of 5,452 | 0 of 6,471 in each | 5.7 and 17.8 s; 5.5 and 17.9 s |
+
+`load` counts no slot as due while its clients are in several profiles. With one group, each client misses about one slot, which shows in the waits.
+
+## Tests that changed
+
+| Test | Change |
+|---|---|
+| `manifest_whose_table_exceeds_the_link_profile_is_refused` | Calls `check_table_size`, where the limit now is. The values are the same |
+| `link_profile_needs_the_publishers_root_and_the_deployments_fixed_values` | Replaced by `link_profiles_need_...`, with its three cases and five more |
+| The simulator's request checker | Exempts the gaps of a client from when it lacks a group of its profile until it has one. Sizes are still checked, and the bound on exempt ticks is unchanged |
+| Its response and server checkers | Expect the profile of each frontend process and group |
+| Its queue checker | Allows the longest timeout that the client has had |
+| One seed in five that is not intercepted | Also changes the profile, beside its faults, restores and resizes |
+
+## Open
+
+- With one group, checks that need a slot wait about two ticks longer. If `resize` is killed while that group drains, they are refused until it is repeated.
+- The second replacement of the table waits five ticks after the first, and so do publications.
+- Lanes between servers keep their size, so a table with both layouts takes longer to reach the workers than `plan` assumed.
+- No run of the simulator has both a change and a malicious operator, since its proxy knows only the first profile.
+- `plan`, and a worker's warning about its speed, read the first profile from `spec.toml`.
