@@ -1,4 +1,4 @@
-# Bug 508: a restarted store waits for a dead one if a standby is configured (open)
+# Bug 508: a restarted store waits for a dead one if a standby is configured
 
 **Found by.** The project's own fault tests; an independent tester of the lookup path reproduced it.
 
@@ -15,12 +15,12 @@ One old disk and one malicious operator are both within the promises, and every 
 votes, two saved versions share a number and the confirmed one is lost. The other waits in `docs/versions.md` have such runs too: without a publisher,
 or with one that restarted, no running process knows what the dead store and the old disk had saved (`tests/versions/old_disks.rs`).
 
-**Fix.** None. `status` calls the restart unsafe, and an alert names the store to start.
+**Fix.** Enough other publishers must confirm the leader to the restarted store. See [the election](publisher-election.md).
 
-**Test.** `fenced_leader_saves_no_second_version_with_one_number` is the run above. The scenario `known_13_dead_store_beside_standby` is an expected
-failure.
+**Test.** `fenced_leader_saves_no_second_version_with_one_number` is the run above, and the model's `stale_leader_recovers_no_store`. The scenario
+`versions_continue_after_fault --fault=store_restart` is the harmless case.
 
-**Cost.** The outage lasts until an operator starts the dead store.
+**Cost.** Standbys must run.
 
 **Failed attempts.** Accepting the leader's word beside a standby, as is done without one, ends the wait. The test above and
 `fenced_leader_does_not_renew_a_superseded_version` then failed with two certificates for version 2. Requiring all six stores for a takeover would be

@@ -6,6 +6,8 @@ when operator a has signed its receipts for the first new version. b-store-2 the
 With --publisher only the publisher hears b-store-2. With --control b-store-2 returns after the connection.
 """
 
+import fcntl
+import os
 import subprocess
 import sys
 import time
@@ -39,7 +41,7 @@ def drop_datagrams(ports: dict[str, list[str]], *links: tuple[list[str], list[st
 
 
 def run_scenario(root: Path) -> str | None:
-    cluster = Cluster(root, ["generation.min_version_interval_ms=100"])
+    cluster = Cluster(root, ["generation.min_version_interval_ms=100"], ["--prefilter"])
     cluster.start_with_list(REPLICAS)
     ports = {name: list_ports(cluster, name) for name in REPLICAS}
     cluster.publish_update({"backup.example": "backup"})
@@ -57,16 +59,31 @@ def run_scenario(root: Path) -> str | None:
     )
 
     # Operator b votes first. Operator a then sees both quorums of votes, and operator b only its own.
-    drop_datagrams(ports, (B_STORES, A_STORES))
+    # The leader would relay them, but needs both for its election. It proposes once it can lock its prefilter directory.
+    filter_directory = os.open(cluster.directory / "filters", os.O_RDONLY)
+    fcntl.flock(filter_directory, fcntl.LOCK_EX)
     cluster.start_node("publisher-0")
-    wait_until(
-        lambda: all(get_details(cluster, name)["replica"]["staged_version"] for name in RESTORED_STORES),
-        20,
-        "no version is staged",
-    )
+    wait_until(lambda: get_details(cluster, "publisher-0").get("is_leader"), 20, "publisher-0 does not lead")
+
+    def have_staged(names: list[str]) -> bool:
+        return all(get_details(cluster, name)["replica"]["staged_version"] for name in names)
+
+    def hears_operator_b() -> bool:
+        peers = get_details(cluster, "publisher-0")["replica"]["peers"]
+        return any(peer["node"]["party"] == "b" and peer["saved_version"] for peer in peers)
+
+    link_to_a, link_to_publisher = ([*B_STORES, "publisher-0"], A_STORES), (B_STORES, ["publisher-0"])
+    drop_datagrams(ports, link_to_a)
+    os.close(filter_directory)
+    wait_until(lambda: have_staged(B_STORES), 20, "operator b has staged no version")
+    drop_datagrams(ports, link_to_a, link_to_publisher)
+    wait_until(lambda: not hears_operator_b(), 20, "publisher-0 still hears operator b")
+    time.sleep(1)
+    drop_datagrams(ports, (B_STORES, A_STORES), link_to_publisher)
+    wait_until(lambda: have_staged(A_STORES), 20, "operator a has staged no version")
     time.sleep(2)
     survivor_links = [([SURVIVOR_NAME, "publisher-0"], RESTORED_STORES)] if "--publisher" in sys.argv else []
-    drop_datagrams(ports, (A_STORES, B_STORES), *survivor_links)
+    drop_datagrams(ports, ([*A_STORES, "publisher-0"], B_STORES), *survivor_links)
     wait_until(
         lambda: all(get_details(cluster, name)["receipt_version"] for name in A_STORES),
         20,

@@ -24,7 +24,7 @@ pub fn check_memory(spec: &DeploymentSpec, max_records: u64) -> Result<()> {
         Some(text.strip_prefix("MemTotal:")?.split_whitespace().next()?.parse::<f64>().ok()? * 1024.0)
     };
     let cell_copy_count = spec.settings.get_assignment().get_copy_count();
-    let copy_count = (2 * STORE_COUNT + 1) as f64 + 2.0 * spec.cell_count as f64 * cell_copy_count;
+    let copy_count = (2 * STORE_COUNT + spec.publisher_count) as f64 + 2.0 * spec.cell_count as f64 * cell_copy_count;
     let required = copy_count * max_records as f64 * RECORD_SIZE as f64;
     if let Some(total) = read_total().filter(|&total| required > total) {
         bail!(

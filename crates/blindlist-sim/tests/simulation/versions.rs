@@ -123,13 +123,20 @@ fn receipt_from_before_a_wipe_completes_no_certificate() -> TestResult {
         simulation.cluster().get_store_status(host).unwrap().receipt_version == Some(next_version)
     };
     let external_hosts = [&stores[3..], &simulation.cluster().list_role(Role::Publisher)].concat();
-    // B votes only once it hears that A has staged the version.
-    let partition_to_b = simulation.start_fault(Fault::OneWayPartition(stores[..3].to_vec(), stores[3..].to_vec()));
+    // B stages first. It votes only once it hears that A has staged the version, from A or from the leader.
+    let partition_to_a = simulation.start_fault(Fault::OneWayPartition(external_hosts.clone(), stores[..3].to_vec()));
     simulation.request_update(0);
+    simulation.wait_until("staging at B", 10 * SECOND, |simulation| {
+        let get_staged = |&host| simulation.cluster().get_store_status(host).unwrap().replica.staged_version;
+        stores[3..].iter().all(|host| get_staged(host).is_some())
+    })?;
+    let senders = [&stores[..3], &external_hosts[3..]].concat();
+    let partition_to_b = simulation.start_fault(Fault::OneWayPartition(senders, stores[3..].to_vec()));
+    simulation.end_fault(partition_to_a);
     simulation.run_for(4 * SECOND)?;
-    // Stores 1 and 2 have voted, but hear neither B nor store 0, so store 0 is the only one of A that signs.
-    let partition_from_b = simulation.start_fault(Fault::OneWayPartition(stores[3..].to_vec(), vec![stores[1]]));
-    simulation.start_fault(Fault::OneWayPartition(stores[3..].to_vec(), vec![stores[2]]));
+    // Stores 1 and 2 have voted, but hear only each other, so store 0 is the only one of A that signs.
+    let partition_from_b = simulation.start_fault(Fault::OneWayPartition(external_hosts.clone(), vec![stores[1]]));
+    simulation.start_fault(Fault::OneWayPartition(external_hosts.clone(), vec![stores[2]]));
     let separation = simulation.start_fault(Fault::OneWayPartition(vec![stores[0]], stores[1..3].to_vec()));
     simulation.end_fault(partition_to_b);
     simulation.wait_until("receipt", 10 * SECOND, |simulation| has_receipt(simulation, stores[0]))?;

@@ -174,7 +174,8 @@ fn describe_role(role: &RoleReport, cause: Option<NotReadyCause>) -> Vec<String>
             let is_unreported = !status.is_vouching && cause != Some(NotReadyCause::NotVouching);
             notes.extend(is_unreported.then(|| NotReadyCause::NotVouching.to_string()));
         }
-        RoleReport::Publisher { sources, .. } => {
+        RoleReport::Publisher { status, sources } => {
+            notes.extend(status.is_following.then(|| "standby".to_owned()));
             notes.extend(sources.describe_faults());
             let entries = &sources.held_entries;
             notes.extend(entries.first().map(|first| format!("{} held entries ({first})", entries.len())));
