@@ -29,7 +29,7 @@ def test_zone_loss():
     )
     hosts = tomllib.load(open("plan/placement.toml", "rb"))["hosts"].values()
     names = [name for host in hosts if host["zone"] == "zone-0" for name in host["processes"]]
-    cluster = Cluster("--profile fleet --spec plan/spec.toml --synthetic 1000")
+    cluster = Cluster("--profile fleet --spec plan/spec.toml --synthetic 1000", has_standbys=True)
     load = cluster.start_load(
         f"--clients {CLIENT_COUNT} --records 1000 --rate 20 --duration-ms 2000000 --link-threads 1"
     )
