@@ -10,6 +10,6 @@
 Leaving a group that lacks the client's version worked in the simulator, and was withdrawn: only a marked device would leave ([bug 847](bug-847-withheld-version-marks-device.md)).
 If all clients left a group that is behind the other operator, one operator could move the other's clients with an invented version.
 
-**Test.** That of bug 847. `known_issue_842_client_leaves_a_group_that_lacks_its_version` is expected to fail.
+**Test.** That of bug 847. A group that has lost the stores [now refuses new links](group-and-zone-loss.md#bug-842). For a whole cell, `known_issue_842_client_leaves_a_cell_that_lacks_its_version` is expected to fail.
 
 **Cost.** None.

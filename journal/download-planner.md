@@ -23,7 +23,7 @@ These were compared by calculation. The property test measures the bound: three 
 **Cost.** The bound is for each file, source, process and network. For a 1 MB snapshot it is 15 MB on the first day, where the budget allowed 3 MB. A large delta that is interrupted twice waits
 17 minutes for each MB of the second attempt.
 
-**No daily total.** A [review](test-changes-0.3.0.md) found that each wake may waste two snapshots at each source. That stays, because each limit that we considered breaks another goal:
+**No daily total** (since [added](group-and-zone-loss.md#a-total-of-failed-downloads)). A [review](test-changes-0.3.0.md) found that each wake may waste two snapshots at each source. That stays, because each limit that we considered breaks another goal:
 
 | Option | Why not |
 |---|---|

@@ -49,7 +49,7 @@ two requests, at intervals that grow with the absence. It moves only after a sta
 | 7,650 real sessions, 3 groups, 85% of the leases, 30 s tick, one run | Ticks 1 and 2 | Tick 3 | Ticks 4 to 12 |
 |---|---|---|---|
 | Slots on time, with a lost slot counted a tick late | 68%, 67% | 76% | 100% |
-RESULT_ROW
+
 
 A slot counted as lost only at the next tick, so the series showed the losses of tick 2 in tick 3. A slot to an operator without a serving frontend is now given up after one and a half deadlines.
 
