@@ -26,8 +26,12 @@ impl DetailLookup {
         }
     }
 
+    /// After a restart, every stripe is read at once, since waiting for the size of the detail would cost a round trip.
     fn needs_stripe(&self, stripe: Stripe) -> bool {
-        self.get_unsent_chunks() & self.record.as_ref().map_or(u8::MAX, |record| record.get_chunk_mask(stripe)) != 0
+        match &self.record {
+            Some(record) => self.get_unsent_chunks() & record.get_chunk_mask(stripe) != 0,
+            None => !self.sent_stripes.contains(&stripe),
+        }
     }
 }
 

@@ -276,6 +276,8 @@ fn get_default_timeout(link_profile: &LinkProfile) -> Duration {
     let largest_check = interval * (MAX_EXPRESSION_COUNT as u32).div_ceil(link_profile.slots_per_request.into());
     // Two waits for a tick, the time until a lost slot is given up, and the deadline of its repetition.
     let retry_time = 2 * interval + link_profile.deadline() * 5 / 2;
+    // A long detail takes a second round trip, which a new version or a loss can repeat too.
+    let retry_time = retry_time * if link_profile.stripe_count > 1 { 2 } else { 1 };
     // Without a prefilter, the largest check must be answered in time behind the full queue of another caller.
     let answer_time = link_profile.deadline() * link_profile.prefilter_bits.is_none().into();
     retry_time.max(

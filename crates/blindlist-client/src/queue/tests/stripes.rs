@@ -256,3 +256,16 @@ fn new_version_ends_a_check_with_its_first_record_only_if_the_others_would_time_
         assert_eq!(list_details(&result), (expected_version, vec![&*detail; match_count]));
     }
 }
+
+#[test]
+fn restarted_check_reads_all_stripes_in_one_round_trip() {
+    let mut fixture = StripedFixture::new(&[("a.test/", 200)], 0);
+    fixture.submit(0, 0, URL);
+    fixture.run_ticks(1);
+    fixture.set_version(2);
+    let slots = [(); 5].map(|()| fixture.send_slot());
+    assert_eq!(slots.map(|slot| slot.is_some()), [true, true, true, true, false]);
+    slots.into_iter().for_each(|slot| fixture.receive_slot(slot, false));
+    let (tick_count, result) = fixture.run_until_result();
+    assert_eq!((tick_count, list_details(&result)), (0, (2, vec![&*create_detail(2, 200)])));
+}

@@ -11,6 +11,8 @@ const MIN_STRASSEN_KEY_COUNT: usize = 512;
 const MIN_OUTER_KEY_COUNT: usize = 1280;
 /// With fewer leaves for a thread, clearing and combining the second level's sums costs more than the level saves.
 const MIN_OUTER_LEAF_COUNT: usize = 16;
+/// The second level's selection sums cost the same for any width, and with GFNI more than it saves on a stripe's 288 bytes.
+const MIN_OUTER_ROW_WIDTH: usize = 320;
 /// Stripes in a panel of wide rows without Strassen's algorithm. With few keys, prefetches need this distance.
 const WIDE_PANEL_STRIPE_COUNT: usize = 4;
 
@@ -42,6 +44,7 @@ impl Plan {
         } else if padded_count < MIN_OUTER_KEY_COUNT
             || padded_count - key_count > CHUNK_KEY_COUNT
             || leaf_count < MIN_OUTER_LEAF_COUNT
+            || layout.segments[0].width < MIN_OUTER_ROW_WIDTH && !S::HAS_LARGE_OPERANDS
         {
             (1, 2)
         } else {
