@@ -38,6 +38,7 @@ Zen 5, build profile `dev`, on loopback beside other load. `scenarios/lookup/pro
 | Run | Slots on time | Refused or wrong | Wait for a listed URL, median and maximum |
 |---|---|---|---|
 | Stripes from 1 to 4, capacity from 20,000 to 40,000, a worker killed or the publisher killed | 5,396 of 5,396; 5,452 of 5,452 | 0 of 6,471 in each | 5.7 and 17.8 s; 5.5 and 17.9 s |
+| 999,000 records, capacity from 1M to 2M, one stripe, a worker killed; 125 s on 8 vCPUs (`--records=1000000 --stripes=1 --duration-ms=125000`) | 11,717 of 11,717 | 0 of 12,427 | 5.1 and 16.4 s |
 
 `load` counts no slot as due while its clients are in several profiles. With one group, each client misses about one slot, which shows in the waits.
 
@@ -58,4 +59,5 @@ Zen 5, build profile `dev`, on loopback beside other load. `scenarios/lookup/pro
 - The second replacement of the table waits five ticks after the first, and so do publications.
 - Lanes between servers keep their size, so a table with both layouts takes longer to reach the workers than `plan` assumed.
 - No run of the simulator has both a change and a malicious operator, since its proxy knows only the first profile.
+- With stripes and a tick below the deadline, a long detail can time out under frequent versions, long after the change (seed 588).
 - `plan`, and a worker's warning about its speed, read the first profile from `spec.toml`.

@@ -31,6 +31,8 @@ pub use cluster::Cluster;
 pub use faults::{DiskFault, Fault, FaultId, HostFault};
 pub use parameters::Parameters;
 pub use planted::PlantedBug;
-pub use run::{SeedFailure, SeedPlan, compare_with_idle_run, draw_seed_plan, run_seed, run_seeds};
+pub use run::{
+    SeedFailure, SeedPlan, compare_with_idle_run, draw_seed_plan, run_seed, run_seed_in_first_profile, run_seeds,
+};
 pub use scheduler::Schedule;
 pub use simulation::Simulation;

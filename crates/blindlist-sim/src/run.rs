@@ -39,6 +39,10 @@ pub struct SeedPlan {
 
 /// Draws the plan of `seed` without running it.
 pub fn draw_seed_plan(seed: u64) -> SeedPlan {
+    draw_plan(seed, true)
+}
+
+fn draw_plan(seed: u64, may_change_profile: bool) -> SeedPlan {
     let mut random = SeededRandom::new(seed);
     let mut schedule = choose(
         &mut random,
@@ -75,7 +79,7 @@ pub fn draw_seed_plan(seed: u64) -> SeedPlan {
         parameters.use_stripes();
     }
     // The proxy of an intercepted run knows only the first profile.
-    if random.next_below(5) == 0 && !parameters.is_intercepted {
+    if random.next_below(5) == 0 && !parameters.is_intercepted && may_change_profile {
         parameters.draw_profile_change(&mut random);
     }
     SeedPlan { schedule, parameters, has_idle_run, run_seed }
@@ -89,7 +93,15 @@ fn is_pool(parameters: &Parameters) -> bool {
 ///
 /// One in eight seeds is run again with idle clients, and everything observable must be identical in both runs.
 pub fn run_seed(seed: u64) -> Result<Statistics, Violation> {
-    let SeedPlan { schedule, parameters, has_idle_run, run_seed } = draw_seed_plan(seed);
+    run_plan(draw_seed_plan(seed))
+}
+
+/// Like [`run_seed`], for a seed that has found a bug in a run without a change of the link profile.
+pub fn run_seed_in_first_profile(seed: u64) -> Result<Statistics, Violation> {
+    run_plan(draw_plan(seed, false))
+}
+
+fn run_plan(SeedPlan { schedule, parameters, has_idle_run, run_seed }: SeedPlan) -> Result<Statistics, Violation> {
     tracing::info!("{schedule:?} schedule with {parameters:?}");
     let slot_kind = parameters.spec.generation.get_slot_kind();
     let cell_kind = if is_pool(&parameters) { "pool" } else { "coded cell" };

@@ -3,7 +3,7 @@
 use std::ops::ControlFlow;
 use std::sync::Mutex;
 
-use blindlist_sim::{Schedule, draw_seed_plan, run_seed, run_seeds};
+use blindlist_sim::{Schedule, draw_seed_plan, run_seed, run_seed_in_first_profile, run_seeds};
 
 const SEED_COUNT: u64 = 240;
 /// `Restores` takes half of the seeds of `Replication`, which gets this many later ones instead.
@@ -87,7 +87,7 @@ fn new_link_profiles_stop_no_staged_resize() {
 /// The stores' clocks are slow, and lose more than a step of the simulator within the freshness bound of 200 s.
 #[test]
 fn slow_clocks_of_the_stores_extend_no_validity() {
-    run_seed(51_349).unwrap();
+    run_seed_in_first_profile(51_349).unwrap();
 }
 
 /// A worker without its stores delays the listing of a new table by the rollout timeout, and another table follows.
@@ -111,7 +111,7 @@ fn new_links_start_after_the_last_copy_of_a_request() {
 /// A delayed request moves its session's responses, just after a misbehaving session's datagram has failed to authenticate.
 #[test]
 fn request_after_an_unauthenticated_datagram_is_observed() {
-    run_seed(10_002_729).unwrap();
+    run_seed_in_first_profile(10_002_729).unwrap();
 }
 
 /// Jitter brings two requests of one session into one batch, at a tick whose responses cannot wait.
@@ -125,7 +125,7 @@ fn two_requests_before_one_batch_lose_no_slot() {
 /// A pool's worker pauses with two keys, whose repetition after three silent batches would miss a reply timeout of seven.
 #[test]
 fn paused_pool_worker_costs_no_slot_at_a_short_deadline() {
-    run_seed(13_002_550).unwrap();
+    run_seed_in_first_profile(13_002_550).unwrap();
 }
 
 /// With a freshness bound of 11 ticks, a client adopts a version that has been superseded for two, and a check needs four slots.
