@@ -42,6 +42,8 @@ Zen 5, build profile `dev`, on loopback beside other load. `scenarios/lookup/pro
 
 `load` counts no slot as due while its clients are in several profiles. With one group, each client misses about one slot, which shows in the waits.
 
+Of the 2,500 new seeds from 21,000,000, the simulator ran the 332 that change the profile. They had 81 restores, and 85 of them also resize. One failed, and is listed below.
+
 ## Tests that changed
 
 | Test | Change |
@@ -60,4 +62,5 @@ Zen 5, build profile `dev`, on loopback beside other load. `scenarios/lookup/pro
 - Lanes between servers keep their size, so a table with both layouts takes longer to reach the workers than `plan` assumed.
 - No run of the simulator has both a change and a malicious operator, since its proxy knows only the first profile.
 - With stripes and a tick below the deadline, a long detail can time out under frequent versions, long after the change (seed 588).
+- A client that moves into a group while that restarts can lose the slots of its first request, which are repeated (seed 21002082). The cause is not established.
 - `plan`, and a worker's warning about its speed, read the first profile from `spec.toml`.
