@@ -6,6 +6,7 @@ pub mod config;
 pub mod durable_file;
 mod newest_version;
 mod placement;
+pub mod pool_size;
 mod redundancy;
 pub mod reports;
 mod restart;

@@ -7,6 +7,9 @@ use blindlist_protocol::{DeploymentSpec, NodeId, Role};
 
 use crate::placement::create_placement_error;
 
+/// The cell of each worker and frontend.
+type CellIndices = BTreeMap<NodeId, usize>;
+
 /// What fails as a whole.
 #[derive(Clone, Copy)]
 enum FailureDomain {
@@ -18,12 +21,20 @@ enum FailureDomain {
 }
 
 /// Fails if the loss of one host would stop the lookups of the operator of `nodes`, which has each node's host.
-pub(crate) fn check_hosts(nodes: &[(NodeId, &str)], spec: &DeploymentSpec) -> Result<(), ApiError> {
-    check_domains(nodes, spec, FailureDomain::Host)
+pub(crate) fn check_hosts(
+    nodes: &[(NodeId, &str)],
+    spec: &DeploymentSpec,
+    cell_indices: &CellIndices,
+) -> Result<(), ApiError> {
+    check_domains(nodes, spec, cell_indices, FailureDomain::Host)
 }
 
 /// Fails if the loss of one zone would stop the party of `nodes`, which has each node's zone. Passes if none has one.
-pub(crate) fn check_zones(nodes: &[(NodeId, Option<&str>)], spec: &DeploymentSpec) -> Result<(), ApiError> {
+pub(crate) fn check_zones(
+    nodes: &[(NodeId, Option<&str>)],
+    spec: &DeploymentSpec,
+    cell_indices: &CellIndices,
+) -> Result<(), ApiError> {
     let zone_count = BTreeSet::from_iter(nodes.iter().filter_map(|&(_, zone)| zone)).len();
     if zone_count == 0 {
         return Ok(());
@@ -33,20 +44,27 @@ pub(crate) fn check_zones(nodes: &[(NodeId, Option<&str>)], spec: &DeploymentSpe
         Ok((node, zone.ok_or_else(|| create_placement_error(message()))?))
     };
     let nodes = nodes.iter().map(require_zone).collect::<Result<Vec<_>, ApiError>>()?;
-    check_domains(&nodes, spec, FailureDomain::Zone { zone_count })
+    check_domains(&nodes, spec, cell_indices, FailureDomain::Zone { zone_count })
 }
 
-fn check_domains(nodes: &[(NodeId, &str)], spec: &DeploymentSpec, domain: FailureDomain) -> Result<(), ApiError> {
+fn check_domains(
+    nodes: &[(NodeId, &str)],
+    spec: &DeploymentSpec,
+    cell_indices: &CellIndices,
+    domain: FailureDomain,
+) -> Result<(), ApiError> {
     let mut sets = BTreeMap::<_, Vec<_>>::new();
     for &(node, location) in nodes {
         let set_size = match node.role {
             Role::Frontend => spec.generation.frontends_per_client.into(),
-            Role::Worker => spec.settings.get_assignment().get_set_size(),
-            Role::Store | Role::Publisher => usize::MAX,
+            Role::Worker if !spec.settings.get_assignment().is_pool() => spec.settings.get_assignment().get_set_size(),
+            Role::Worker | Role::Store | Role::Publisher => usize::MAX,
         };
-        sets.entry((node.role, node.index as usize / set_size)).or_default().push((node, location));
+        sets.entry((node.role, cell_indices.get(&node), node.index as usize / set_size))
+            .or_default()
+            .push((node, location));
     }
-    for ((role, _), members) in sets {
+    for ((role, ..), members) in sets {
         let Some((limit, description)) = find_limit(role, members.len(), spec, domain) else { continue };
         for &(_, location) in &members {
             let local =
@@ -115,7 +133,7 @@ mod tests {
             (["a-store-0 a-store-2", "a-worker-0"], false),
             (["a-frontend-2 a-frontend-3", "a-store-0"], false),
         ] {
-            assert_eq!(check_hosts(&list_nodes(&hosts), &spec).is_ok(), expected, "{hosts:?}");
+            assert_eq!(check_hosts(&list_nodes(&hosts), &spec, &CellIndices::new()).is_ok(), expected, "{hosts:?}");
         }
     }
 
@@ -136,7 +154,7 @@ mod tests {
         ];
         for (zones, expected) in cases {
             let nodes = Vec::from_iter(list_nodes(zones).into_iter().map(|(node, zone)| (node, Some(zone))));
-            match (check_zones(&nodes, &spec).map_err(|error| error.to_string()), expected) {
+            match (check_zones(&nodes, &spec, &CellIndices::new()).map_err(|error| error.to_string()), expected) {
                 (Err(message), Some(text)) => assert!(message.contains(text), "{message}"),
                 (result, _) => assert_eq!(result.err().as_deref(), expected, "{zones:?}"),
             }
@@ -147,8 +165,9 @@ mod tests {
     fn all_hosts_of_a_party_have_a_zone_or_none_has() {
         let spec = DeploymentSpec::new(Profile::Fleet, 1000).unwrap();
         let nodes = list_nodes(&["a-store-0 a-store-1"]);
-        check_zones(&[(nodes[0].0, None), (nodes[1].0, None)], &spec).unwrap();
-        let error = check_zones(&[(nodes[0].0, Some("east")), (nodes[1].0, None)], &spec).unwrap_err();
+        check_zones(&[(nodes[0].0, None), (nodes[1].0, None)], &spec, &CellIndices::new()).unwrap();
+        let error =
+            check_zones(&[(nodes[0].0, Some("east")), (nodes[1].0, None)], &spec, &CellIndices::new()).unwrap_err();
         assert!(error.to_string().contains("the host of a-store-1 has no zone"), "{error}");
     }
 }

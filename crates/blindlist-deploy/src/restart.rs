@@ -98,14 +98,21 @@ impl NodeView {
 #[derive(Clone, Debug)]
 pub struct RestartChecker {
     spec: DeploymentSpec,
+    /// The cell of each worker and frontend.
+    cell_indices: BTreeMap<NodeId, usize>,
     nodes: BTreeMap<NodeId, NodeView>,
 }
 
 impl RestartChecker {
     /// Takes every node, with its report if it responded.
-    pub fn new<'a>(spec: DeploymentSpec, reports: impl Iterator<Item = (NodeId, Option<&'a StatusReport>)>) -> Self {
+    pub fn new<'a>(
+        spec: DeploymentSpec,
+        cell_indices: BTreeMap<NodeId, usize>,
+        reports: impl Iterator<Item = (NodeId, Option<&'a StatusReport>)>,
+    ) -> Self {
         Self {
             spec,
+            cell_indices,
             nodes: reports.map(|(node, report)| (node, report.map(NodeView::new).unwrap_or_default())).collect(),
         }
     }
@@ -183,9 +190,13 @@ impl RestartChecker {
     fn check_worker(&self, node: NodeId, stopping: &BTreeSet<NodeId>) -> Option<String> {
         let (settings, index) = (&self.spec.settings, node.index as usize);
         let assignment = settings.get_assignment();
-        let (worker_count, set_size) = (assignment.get_worker_count(), assignment.get_set_size());
-        let cell = (index / worker_count, settings.get_frontend_count(&self.spec.create_link_profile()));
-        let frontends = || self.iter_remaining((node, Role::Frontend), cell, stopping).map(|(_, view)| view);
+        let iter_cell = |role| {
+            let is_in_cell = move |&(index, _): &(usize, _)| {
+                self.cell_indices.get(&NodeId { role, index: index as u32, ..node }) == self.cell_indices.get(&node)
+            };
+            self.iter_remaining((node, role), (0, usize::MAX), stopping).filter(is_in_cell)
+        };
+        let frontends = || iter_cell(Role::Frontend).map(|(_, view)| view);
         if frontends().all(NodeView::is_drained) {
             return None;
         }
@@ -197,7 +208,8 @@ impl RestartChecker {
         // A frontend that has just started serves no version and has not heard every worker yet.
         let serving = frontends().filter(|view| !view.versions.is_empty()).filter_map(|view| view.frontend.as_ref());
         let unusable: BTreeSet<_> = serving.flat_map(|view| &view.unusable_workers).collect();
-        let workers = || self.iter_remaining((node, Role::Worker), (index / set_size, set_size), stopping);
+        let set_size = if assignment.is_pool() { usize::MAX } else { assignment.get_set_size() };
+        let workers = || iter_cell(Role::Worker).filter(|(other, _)| other / set_size == index / set_size);
         // A pool repeats a key only once, so those of a worker that has just restarted must be answered first.
         let has_just_started =
             |view: &NodeView| view.health.is_ready && view.uptime < self.spec.create_link_profile().deadline();
@@ -207,8 +219,15 @@ impl RestartChecker {
         let count = workers()
             .filter(|(index, view)| view.versions.is_superset(&served_versions) && !unusable.contains(index))
             .count();
-        let (required_count, set_name) =
-            (assignment.get_required_count(), if assignment.is_pool() { "pool" } else { "partition" });
+        let is_same_pool = |(other, cell): &(&NodeId, &usize)| {
+            (other.party, other.role) == (node.party, node.role) && Some(*cell) == self.cell_indices.get(&node)
+        };
+        let (required_count, set_name) = match assignment.is_pool() {
+            true => {
+                (self.cell_indices.iter().filter(is_same_pool).count().saturating_sub(settings.parity_shards), "pool")
+            }
+            false => (assignment.get_required_count(), "partition"),
+        };
         (count < required_count).then(|| {
             format!("{node} would leave {count} usable workers with every served version; its {set_name} needs {required_count}")
         })
@@ -301,7 +320,10 @@ mod tests {
             };
             (0..count).map(move |index| (NodeId::new(Operator::A, role, index), view.clone()))
         });
-        RestartChecker { nodes: nodes.collect(), spec }
+        let cells = counts[1..].iter().flat_map(|&(role, count)| {
+            (0..count).map(move |index| (NodeId::new(Operator::A, role, index), 2 * index / count))
+        });
+        RestartChecker { nodes: nodes.collect(), cell_indices: cells.collect(), spec }
     }
 
     impl RestartChecker {

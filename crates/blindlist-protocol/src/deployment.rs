@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
 use blindlist_runtime::Random;
+use serde::{Deserialize, Serialize};
 
 use crate::{
     Cell, CellWorker, ClientConfig, ConfigError, DeploymentSpec, Directory, FrontendAddresses, FrontendGroup,
@@ -81,9 +82,11 @@ impl Deployment {
             }),
         );
         let topologies = Operator::BOTH.map(|operator| {
-            create_topology(spec, 0..spec.cell_count, &mut |role, index, purpose| {
-                allocate(NodeId::new(operator, role, index), purpose)
-            })
+            create_topology(
+                spec,
+                (0..spec.cell_count).map(|index| CellMembers::new(spec, index)),
+                &mut |role, index, purpose| allocate(NodeId::new(operator, role, index), purpose),
+            )
         });
         let directories = Operator::BOTH.map(|operator| {
             let directory =
@@ -131,22 +134,55 @@ impl Deployment {
     }
 }
 
-/// Returns a topology with the settings of `spec` and the cells `cell_indices`, whose addresses come from `allocate`.
+/// The indices of the workers and frontend groups of one cell.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct CellMembers {
+    /// The cell's index.
+    pub cell: usize,
+    /// In ascending order.
+    pub workers: Vec<usize>,
+    /// In ascending order.
+    pub groups: Vec<usize>,
+}
+
+impl CellMembers {
+    /// Returns the members of a new cell of `spec` with the index `cell`.
+    pub fn new(spec: &DeploymentSpec, cell: usize) -> Self {
+        let list_indices = |count| Vec::from_iter(cell * count..(cell + 1) * count);
+        Self {
+            cell,
+            workers: list_indices(spec.settings.get_worker_count()),
+            groups: list_indices(spec.settings.groups_per_cell),
+        }
+    }
+}
+
+impl From<&Cell> for CellMembers {
+    fn from(cell: &Cell) -> Self {
+        let workers = cell.workers.iter().map(|worker| worker.index).collect();
+        Self { cell: cell.index, workers, groups: cell.groups.iter().map(|group| group.index).collect() }
+    }
+}
+
+/// Returns a topology with the settings of `spec` and with `cells`, whose addresses come from `allocate`.
 pub fn create_topology(
     spec: &DeploymentSpec,
-    cell_indices: impl Iterator<Item = usize>,
+    cells: impl Iterator<Item = CellMembers>,
     allocate: &mut dyn FnMut(Role, usize, SocketPurpose) -> SocketAddr,
 ) -> Topology {
-    let worker_count = spec.settings.get_worker_count();
-    let (group_count, member_count) =
-        (spec.settings.groups_per_cell, usize::from(spec.generation.frontends_per_client));
+    let member_count = usize::from(spec.generation.frontends_per_client);
     let stores = std::array::from_fn(|index| allocate(Role::Store, index, SocketPurpose::Internal));
-    let cells = cell_indices.map(|index| Cell {
-        index,
-        workers: (index * worker_count..(index + 1) * worker_count)
+    let cells = cells.map(|members| Cell {
+        index: members.cell,
+        workers: members
+            .workers
+            .into_iter()
             .map(|index| CellWorker { index, address: allocate(Role::Worker, index, SocketPurpose::Internal) })
             .collect(),
-        groups: (index * group_count..(index + 1) * group_count)
+        groups: members
+            .groups
+            .into_iter()
             .map(|index| FrontendGroup {
                 index,
                 members: (index * member_count..(index + 1) * member_count)

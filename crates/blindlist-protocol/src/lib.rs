@@ -37,7 +37,7 @@ mod version_number;
 pub use assignment::WorkerAssignment;
 pub use config::{ClientConfig, MAX_PUBLISHERS, NodeConfig, Replication};
 pub use delegation::{Delegation, NodeSecret};
-pub use deployment::{Deployment, SocketPurpose, create_topology};
+pub use deployment::{CellMembers, Deployment, SocketPurpose, create_topology};
 pub use directory::{Directory, DirectoryEndpoints, DirectoryGroup, DirectoryId};
 pub use encoding::{ByteArray, DecodeError, Digest, decode, decode_prefix, encode, encode_into};
 pub use endpoint::{Endpoint, EndpointHost, Transport};

@@ -1,6 +1,6 @@
 //! One operator's processes, and the public directory of its frontends.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::time::Duration;
 
@@ -11,8 +11,8 @@ use serde::{Deserialize, Serialize};
 use crate::error::check_range;
 use crate::topology_format::StoredTopology;
 use crate::{
-    ConfigError, Digest, Directory, DirectoryGroup, GroupMove, LayoutLimits, LinkProfile, Role, STORE_COUNT,
-    WorkerAssignment,
+    ConfigError, Digest, Directory, DirectoryGroup, GroupMove, LayoutLimits, LinkProfile, NodeId, Operator, Role,
+    STORE_COUNT, WorkerAssignment,
 };
 
 /// The settings that all nodes of one operator share. Operators choose them independently.
@@ -290,6 +290,17 @@ impl Topology {
     /// Returns the cell with `cell_index`.
     pub fn find_cell(&self, cell_index: usize) -> Option<&Cell> {
         self.cells.iter().find(|cell| cell.index == cell_index)
+    }
+
+    /// Returns the index of the cell of each worker and frontend, if this is the topology of `operator`.
+    pub fn list_cell_indices(&self, operator: Operator) -> BTreeMap<NodeId, usize> {
+        let mut indices = BTreeMap::new();
+        for cell in &self.cells {
+            let workers = cell.iter_workers().map(|(index, _)| NodeId::new(operator, Role::Worker, index));
+            let frontends = cell.iter_frontends().map(|(index, _)| NodeId::new(operator, Role::Frontend, index));
+            indices.extend(workers.chain(frontends).map(|node| (node, cell.index)));
+        }
+        indices
     }
 
     /// Returns the settings with the `pool_workers` and `groups_per_cell` that `cell` has.

@@ -25,7 +25,7 @@ use blindlist_runtime::{Now, Random, Time, Transmit};
 use self::groups::ALL_GROUPS;
 use self::member::Member;
 use self::outage::OutageDetector;
-use self::trial::{HomeGroup, Trial};
+use self::trial::{HomeGroup, MAX_DRAIN_TICKS, Trial};
 
 /// The most groups that a client asks before it takes the service to be full.
 const MAX_GROUP_ATTEMPTS: usize = 64;
@@ -52,6 +52,8 @@ pub(crate) struct OperatorLink {
     members: Vec<Member>,
     trial: Option<Box<Trial>>,
     home: Option<HomeGroup>,
+    /// For how many more ticks the client stays in a group that the directory no longer lists, while it tries others.
+    remaining_drain_ticks: u32,
     /// The ticket, and the sequence number of the first request that presents it.
     ticket: Option<(Ticket, u32)>,
     /// When to give up on a group that has a full member.
@@ -93,6 +95,7 @@ impl OperatorLink {
             members: Vec::new(),
             trial: None,
             home: None,
+            remaining_drain_ticks: 0,
             ticket: None,
             leave_time: None,
             has_left: false,
@@ -180,7 +183,7 @@ impl OperatorLink {
 
     /// Returns false while the client leaves its group because of a new directory.
     pub fn has_group(&self) -> bool {
-        self.group_position.is_some()
+        self.group_position.is_some() || self.remaining_drain_ticks > 0
     }
 
     pub fn get_directory_serial(&self) -> u32 {
@@ -221,6 +224,11 @@ impl OperatorLink {
         let is_leaving = self.header.intent == Intent::Join && directory.groups.iter().any(is_added);
         self.group_position = directory.groups.iter().position(|group| Some(group.index) == group_index && !is_leaving);
         self.directory = directory;
+        if let Some(index) = group_index {
+            let is_drained = self.whole_directory.groups.iter().all(|group| group.index != index);
+            let can_try_others = self.members.len() > 1 && self.is_connected() && !self.directory.groups.is_empty();
+            self.remaining_drain_ticks = if is_drained && can_try_others && !is_leaving { MAX_DRAIN_TICKS } else { 0 };
+        }
         if !self.has_left {
             self.leave_time = None;
         }
@@ -359,8 +367,7 @@ impl OperatorLink {
 
     /// Decides on the header of the request with `sequence`.
     pub fn begin_request(&mut self, now: Time, sequence: u32, intent: Intent) {
-        self.has_left =
-            self.group_position.is_none() || self.is_group_failing || self.leave_time.is_some_and(|time| now >= time);
+        self.has_left = !self.has_group() || self.is_group_failing || self.leave_time.is_some_and(|time| now >= time);
         if self.has_left {
             self.end_trial();
         }
@@ -456,6 +463,7 @@ impl OperatorLink {
 
     fn join_group(&mut self, position: usize) {
         (self.trial, self.early_sequence, self.is_group_failing) = (None, None, false);
+        self.remaining_drain_ticks = 0;
         self.outage.restart_timeout();
         let group = &self.directory.groups[position];
         self.members = (0..group.frontends.len()).map(|member_index| self.create_member(group, member_index)).collect();

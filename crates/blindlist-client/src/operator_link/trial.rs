@@ -4,6 +4,7 @@
 //! |---|---|---|
 //! | Both members are overdue | A random other group | Only that group answers. The request of the third tick is then served |
 //! | The client has left its first group for that reason | That group | It admits the client, and lacks no version |
+//! | A new directory omits the client's group | A random group | The same. After [`MAX_DRAIN_TICKS`] it leaves anyway |
 //!
 //! The other member stays, so that a client keeps its group and its lease when the whole operator or its own network was
 //! down, and loses no slot when it returns.
@@ -18,6 +19,8 @@ use super::member::Member;
 
 /// A return needs a hello and a request. One more allows for a cookie, and the displaced member's lease lasts four ticks.
 const MAX_RETURN_REQUEST_COUNT: u32 = 3;
+/// Time for about eight groups, some of which may be full.
+pub(super) const MAX_DRAIN_TICKS: u32 = 24;
 /// The ticks between two attempts to return are between one and two times a quarter of the absence, within this range.
 const RETURN_INTERVAL_TICKS: (u32, u32) = (3, 60);
 
@@ -64,6 +67,10 @@ impl OperatorLink {
 
     /// Starts, continues or ends a trial. Returns whether the members' statuses are to be ignored in this tick.
     pub(super) fn update_trial(&mut self, is_querying: bool, random: &mut dyn Random) -> bool {
+        if self.remaining_drain_ticks > 0 {
+            self.update_drain(random);
+            return true;
+        }
         if self.members.len() < 2 || self.directory.groups.len() < 2 {
             return false;
         }
@@ -80,6 +87,20 @@ impl OperatorLink {
             None => {}
         }
         had_trial || self.trial.is_some()
+    }
+
+    /// Tries one listed group after another, for as long as a member of the drained one serves.
+    fn update_drain(&mut self, random: &mut dyn Random) {
+        let is_served = self.members.iter().any(|member| member.is_serving() && !member.is_overdue);
+        self.remaining_drain_ticks =
+            if is_served && !self.directory.groups.is_empty() { self.remaining_drain_ticks - 1 } else { 0 };
+        if let Some(trial) = &self.trial {
+            self.check_return(trial.member_index, trial.return_tick_count.unwrap_or(0) + 1, random);
+        }
+        if self.remaining_drain_ticks > 0 && self.trial.is_none() {
+            let position = random.next_below(self.directory.groups.len() as u64) as usize;
+            self.start_trial(position, self.choose_displaced_member(random), Some(0));
+        }
     }
 
     /// Returns the member that has been silent for longer, or a random one.

@@ -4,7 +4,9 @@ use std::collections::BTreeMap;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 
 use blindlist_api::{ApiError, ProcessName};
-use blindlist_protocol::{DeploymentSpec, NodeId, Role, STORE_COUNT, SocketPurpose, Topology, create_topology};
+use blindlist_protocol::{
+    CellMembers, DeploymentSpec, NodeId, Role, STORE_COUNT, SocketPurpose, Topology, create_topology,
+};
 
 use super::SiteFile;
 use crate::redundancy::{check_hosts, check_zones};
@@ -35,7 +37,7 @@ impl SitePlan {
     /// Assigns every node of the party of `file` its host and its addresses.
     pub fn new(file: SiteFile, spec: DeploymentSpec) -> Result<Self, ApiError> {
         spec.validate()?;
-        check_references(&file).map_err(ApiError::InvalidRequest)?;
+        check_references(&file, &spec).map_err(ApiError::InvalidRequest)?;
         let port_indices = assign_port_indices(&file, &spec);
         let placement = Placement { hosts: file.hosts.clone(), ..Placement::default() };
         let hosts = placement.assign_hosts(&port_indices.keys().copied().map(ProcessName::from).collect())?;
@@ -64,7 +66,7 @@ impl SitePlan {
     /// Reading a plan does not check that, so that such a site can still renew its keys.
     pub fn check_placement(&self) -> Result<(), ApiError> {
         let zones = self.locations.keys().map(|&node| (node, self.get_host(node).zone.as_deref()));
-        check_zones(&Vec::from_iter(zones), &self.spec)?;
+        check_zones(&Vec::from_iter(zones), &self.spec, &self.list_cell_indices())?;
         // Two names of one address are one machine.
         let hosts: BTreeMap<_, _> =
             self.locations.values().map(|location| (location.ip, location.host.as_str())).collect();
@@ -72,7 +74,19 @@ impl SitePlan {
             return Ok(());
         }
         let nodes: Vec<_> = self.locations.iter().map(|(&node, location)| (node, hosts[&location.ip])).collect();
-        check_hosts(&nodes, &self.spec)
+        check_hosts(&nodes, &self.spec, &self.list_cell_indices())
+    }
+
+    /// Returns whether `node` is a frontend of one of the `drained_groups`.
+    pub fn is_drained(&self, node: NodeId) -> bool {
+        let group = node.index as usize / usize::from(self.spec.generation.frontends_per_client);
+        node.role == Role::Frontend && self.file.drained_groups.contains(&group)
+    }
+
+    /// Returns the index of the cell of each worker and frontend.
+    pub fn list_cell_indices(&self) -> BTreeMap<NodeId, usize> {
+        let topology = self.file.party.operator().zip(self.create_topology());
+        topology.map(|(operator, topology)| topology.list_cell_indices(operator)).unwrap_or_default()
     }
 
     /// Returns the management endpoint of one of the site's nodes.
@@ -115,19 +129,26 @@ impl SitePlan {
     pub(super) fn create_topology(&self) -> Option<Topology> {
         let operator = self.file.party.operator()?;
         let mut get_address = |role, index, purpose| self.get_address(NodeId::new(operator, role, index), purpose);
-        let topology = create_topology(&self.spec, self.file.cells.iter().copied(), &mut get_address);
+        let topology = create_topology(&self.spec, self.file.iter_cells(&self.spec), &mut get_address);
         Some(Topology { group_move: self.file.group_move, ..topology })
     }
 }
 
 impl SiteFile {
+    pub(super) fn iter_cells(&self, spec: &DeploymentSpec) -> impl Iterator<Item = CellMembers> {
+        self.cells.iter().map(|&cell| {
+            let resized = self.resized_cells.iter().find(|members| members.cell == cell);
+            resized.cloned().unwrap_or_else(|| CellMembers::new(spec, cell))
+        })
+    }
+
     /// Returns the number of consecutive ports that the site takes from `base_port`.
     pub fn count_ports(&self, spec: &DeploymentSpec) -> usize {
         assign_port_indices(self, spec).into_values().max().map_or(0, |index| PORTS_PER_NODE * (index + 1))
     }
 }
 
-fn check_references(file: &SiteFile) -> Result<(), String> {
+fn check_references(file: &SiteFile, spec: &DeploymentSpec) -> Result<(), String> {
     if file.party.operator().is_some() == file.cells.is_empty() {
         return Err(format!("cells is {:?}; an operator needs at least one, and the publisher none", file.cells));
     }
@@ -136,6 +157,14 @@ fn check_references(file: &SiteFile) -> Result<(), String> {
     }
     if let Some(cell) = file.drained_cells.iter().find(|cell| !file.cells.contains(cell)) {
         return Err(format!("drained_cells has {cell}, which is not in cells {:?}", file.cells));
+    }
+    let resized = file.resized_cells.iter().flat_map(|members| members.workers.iter().chain(&members.groups));
+    if let Some(index) = resized.copied().find(|&index| index > Topology::MAX_MEMBER_INDEX) {
+        return Err(format!("resized_cells has the index {index}; expected 0 to {}", Topology::MAX_MEMBER_INDEX));
+    }
+    let has_group = |group: &&usize| file.iter_cells(spec).any(|members| members.groups.contains(group));
+    if let Some(group) = file.drained_groups.iter().find(|group| !has_group(group)) {
+        return Err(format!("drained_groups has {group}, which no cell has"));
     }
     // A host's name becomes a file name and an argument of `remote_command`.
     let is_valid_byte = |byte: u8| byte.is_ascii_alphanumeric() || b"-_.:".contains(&byte);
@@ -150,7 +179,7 @@ fn check_references(file: &SiteFile) -> Result<(), String> {
     }
 }
 
-/// Numbers the nodes so that adding or removing a cell changes no other node's ports.
+/// Numbers the nodes so that adding or removing a cell or a machine changes no other node's ports.
 fn assign_port_indices(file: &SiteFile, spec: &DeploymentSpec) -> BTreeMap<NodeId, usize> {
     let Some(operator) = file.party.operator() else {
         return (0..spec.publisher_count).map(|index| (NodeId::new_publisher(index), index)).collect();
@@ -159,12 +188,16 @@ fn assign_port_indices(file: &SiteFile, spec: &DeploymentSpec) -> BTreeMap<NodeI
         (0..STORE_COUNT).map(|index| (NodeId::new(operator, Role::Store, index), index)).collect();
     let frontend_count = spec.settings.get_frontend_count(&spec.create_link_profile());
     let worker_count = spec.settings.get_worker_count();
-    for &cell in &file.cells {
-        let list_nodes = |role, count: usize| {
-            (cell * count..(cell + 1) * count).map(move |index| NodeId::new(operator, role, index))
-        };
-        let nodes = list_nodes(Role::Frontend, frontend_count).chain(list_nodes(Role::Worker, worker_count));
-        indices.extend(nodes.zip(STORE_COUNT + cell * (frontend_count + worker_count)..));
+    let member_count = usize::from(spec.generation.frontends_per_client);
+    for CellMembers { workers, groups, .. } in file.iter_cells(spec) {
+        let frontends = groups.into_iter().flat_map(|group| group * member_count..(group + 1) * member_count);
+        let frontends = frontends.map(|index| (Role::Frontend, index, frontend_count, 0));
+        for (role, index, count, offset) in
+            frontends.chain(workers.into_iter().map(|index| (Role::Worker, index, worker_count, frontend_count)))
+        {
+            let port_index = STORE_COUNT + index / count * (frontend_count + worker_count) + offset + index % count;
+            indices.insert(NodeId::new(operator, role, index), port_index);
+        }
     }
     indices
 }

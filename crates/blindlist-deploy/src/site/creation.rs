@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 
 use blindlist_api::ApiError;
 use blindlist_api::error::wrap_file_error;
-use blindlist_protocol::{DeploymentSpec, NodeId, Party, Role};
+use blindlist_protocol::{CellMembers, DeploymentSpec, NodeId, Party, Role};
 use toml::Value;
 
 use super::{Site, SiteFile, SitePlan, check_absent, get_site_name};
@@ -73,6 +73,24 @@ impl SitePlan {
     /// Returns the lines of `site.toml` that place cell `cell_index` like the first cell, on new hosts `HOST-cINDEX`.
     pub fn format_cell_hosts(&self, cell_index: u16, address_file: Option<&Path>) -> Result<String, ApiError> {
         let (settings, mut placement) = (&self.spec.settings, Placement::default());
+        let [new, first] =
+            [cell_index.into(), *self.file.cells.first().unwrap_or(&0)].map(|cell| CellMembers::new(&self.spec, cell));
+        let has_any = |own: &[usize], other: &[usize]| own.iter().any(|index| other.contains(index));
+        for members in &self.file.resized_cells {
+            let cell = members.cell;
+            if cell != new.cell && (has_any(&members.workers, &new.workers) || has_any(&members.groups, &new.groups)) {
+                return Err(ApiError::InvalidRequest(format!(
+                    "added machines of cell {cell} have the node names of cell {cell_index}; use a higher index"
+                )));
+            }
+            if cell == first.cell
+                && !(members.workers.starts_with(&first.workers) && members.groups.starts_with(&first.groups))
+            {
+                return Err(ApiError::InvalidRequest(format!(
+                    "cell {cell} has lost machines, so it is no template; place the new cell in site.toml"
+                )));
+            }
+        }
         for (node, host_name) in self.iter_nodes() {
             let count = match node.role {
                 Role::Worker => settings.get_worker_count(),

@@ -9,6 +9,8 @@ mod creation;
 mod inventory;
 mod key_statements;
 mod link_profiles;
+mod local_nodes;
+mod machines;
 mod node_keys;
 mod receiver;
 mod remote;
@@ -23,13 +25,14 @@ use std::path::{Path, PathBuf};
 
 use blindlist_api::ApiError;
 use blindlist_protocol::{
-    DeploymentSpec, GroupMove, NodeId, OperatorSettings, Party, Profile, Trust, TrustAnchors, WorkerLayout,
+    CellMembers, DeploymentSpec, GroupMove, NodeId, OperatorSettings, Party, Profile, Trust, TrustAnchors, WorkerLayout,
 };
 use serde::{Deserialize, Serialize};
 
 pub use self::addresses::SitePlan;
 pub use self::creation::SiteOptions;
 pub use self::key_statements::Revocation;
+pub use self::machines::NewMachine;
 pub use self::node_keys::KeyMode;
 pub use self::receiver::receive_request;
 pub use self::remote::NodeKeyState;
@@ -58,6 +61,12 @@ pub struct SiteFile {
     /// The indices of an operator's cells.
     #[serde(default)]
     pub cells: Vec<usize>,
+    /// The pools whose size differs from that of a new cell.
+    #[serde(default)]
+    pub resized_cells: Vec<CellMembers>,
+    /// The frontend groups that the next directory leaves out.
+    #[serde(default)]
+    pub drained_groups: Vec<usize>,
     /// The cells that the next directory leaves out.
     #[serde(default)]
     pub drained_cells: Vec<usize>,
@@ -90,6 +99,8 @@ impl SiteFile {
             remote_command: None,
             expose_management: placement.expose_management,
             cells: party.operator().map_or_else(Vec::new, |_| (0..spec.cell_count).collect()),
+            resized_cells: Vec::new(),
+            drained_groups: Vec::new(),
             drained_cells: Vec::new(),
             group_move: GroupMove::default(),
             settings: toml::Table::new(),

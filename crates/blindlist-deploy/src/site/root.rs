@@ -117,8 +117,14 @@ impl Site {
             .ok_or_else(|| report_invalid("the publisher has no directory"))?;
         topology.validate(&plan.spec.create_link_profile())?;
         topology.cells.retain(|cell| !plan.file.drained_cells.contains(&cell.index));
-        if topology.cells.is_empty() {
-            return Err(report_invalid("drained_cells has every cell; a directory needs at least one"));
+        topology
+            .cells
+            .iter_mut()
+            .for_each(|cell| cell.groups.retain(|group| !plan.file.drained_groups.contains(&group.index)));
+        if topology.cells.iter().all(|cell| cell.groups.is_empty()) {
+            return Err(report_invalid(
+                "drained_cells has every cell, or drained_groups every group; a directory needs at least one",
+            ));
         }
         let path = self.get_directory_file(plan.file.party);
         let previous = path.exists().then(|| read_toml::<Signed<Directory>>(&path)).transpose()?;

@@ -1,6 +1,7 @@
 //! A cluster directory: its creation, its contents and its publisher.
 
 mod control;
+mod machines;
 mod resize;
 mod restore;
 mod seed;

@@ -88,7 +88,7 @@ impl LocalCluster {
         Ok(Resize { cluster: self, timeout, size, link_profile, saved_version, _lock })
     }
 
-    fn get_site(&self) -> Site {
+    pub(super) fn get_site(&self) -> Site {
         Site::new(self.directory())
     }
 
@@ -97,7 +97,7 @@ impl LocalCluster {
         Ok([a?, b?])
     }
 
-    fn get_topology_file(&self, operator: Operator) -> std::path::PathBuf {
+    pub(super) fn get_topology_file(&self, operator: Operator) -> std::path::PathBuf {
         self.layout.get_public_file(&format!("{operator}-topology"))
     }
 

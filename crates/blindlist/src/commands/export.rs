@@ -23,7 +23,7 @@ use crate::launcher::LocalCluster;
 use crate::output::{convert_output_error, print_bytes, print_progress};
 
 #[derive(Clone, Copy, clap::ValueEnum)]
-enum OperatorArgument {
+pub enum OperatorArgument {
     A,
     B,
 }

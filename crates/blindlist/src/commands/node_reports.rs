@@ -1,5 +1,6 @@
 //! The reports of all nodes of a site or of a local cluster.
 
+use std::collections::BTreeMap;
 use std::path::Path;
 use std::time::Duration;
 
@@ -25,6 +26,7 @@ pub struct NodeReports {
     pub nodes: Vec<NodeReport>,
     /// On a site, what its files say about the link profiles.
     pub profile_listing: Option<ProfileListing>,
+    cell_indices: BTreeMap<NodeId, usize>,
     /// Whether the directory is a cluster without a placement.
     pub is_loopback_cluster: bool,
 }
@@ -45,6 +47,7 @@ impl NodeReports {
                 spec: cluster.read_spec()?,
                 nodes: nodes.collect(),
                 profile_listing: None,
+                cell_indices: cluster.read_cell_indices()?,
                 is_loopback_cluster,
             });
         }
@@ -58,11 +61,21 @@ impl NodeReports {
             .map(|(node, host)| NodeReport { node, host: host.to_owned(), report: reports.remove(&node) })
             .collect();
         let profile_listing = Some(site.read_link_profiles()?.create_listing(plan.file.group_move));
-        Ok(Self { spec: plan.spec, nodes, profile_listing, is_loopback_cluster: false })
+        Ok(Self {
+            cell_indices: plan.list_cell_indices(),
+            spec: plan.spec,
+            nodes,
+            profile_listing,
+            is_loopback_cluster: false,
+        })
     }
 
     pub fn create_checker(&self) -> RestartChecker {
-        RestartChecker::new(self.spec.clone(), self.nodes.iter().map(|node| (node.node, node.report.as_ref())))
+        RestartChecker::new(
+            self.spec.clone(),
+            self.cell_indices.clone(),
+            self.nodes.iter().map(|node| (node.node, node.report.as_ref())),
+        )
     }
 
     /// Returns each node with its host.

@@ -81,11 +81,14 @@ fn restart_stops_at_a_host_that_is_unsafe_or_does_not_come_back() {
 #[test]
 fn incomplete_report_or_lagging_store_permits_no_restart_that_depends_on_it() {
     let rehearsal = Rehearsal::start("");
-    let spec = Site::new(&rehearsal.get_path("a/g1")).read_plan().unwrap().spec;
+    let plan = Site::new(&rehearsal.get_path("a/g1")).read_plan().unwrap();
     let parse_node = |name: &str| name.parse::<ProcessName>().unwrap().get_node().unwrap();
     let is_safe = |reports: &BTreeMap<String, StatusReport>, stopping: &str| {
-        let checker =
-            RestartChecker::new(spec.clone(), reports.iter().map(|(name, report)| (parse_node(name), Some(report))));
+        let checker = RestartChecker::new(
+            plan.spec.clone(),
+            plan.list_cell_indices(),
+            reports.iter().map(|(name, report)| (parse_node(name), Some(report))),
+        );
         checker.check_restart_safety(&stopping.split(' ').map(parse_node).collect()).is_none()
     };
     let mut reports = BTreeMap::new();

@@ -171,6 +171,41 @@ fn added_cell_admits_a_refused_client_and_drained_cell_hands_it_back() {
 }
 
 #[test]
+fn machine_joins_and_leaves_a_pool_with_its_frontends_and_no_other_node_restarts() {
+    let plan = SMALL_PLAN
+        .replace(", '$party-worker-3'", ", '$party-frontend-3', '$party-frontend-4'")
+        .replace(", '$party-worker-4'", "")
+        .replace(", '$party-worker-5'", ", '$party-frontend-2', '$party-frontend-5'");
+    let rehearsal = Rehearsal::start_from_plan(
+        &plan,
+        "--pool-workers 3 --set settings.groups_per_cell=3 --set settings.leases_per_group=4",
+    );
+    let (before, read_site) =
+        (rehearsal.get_process_ids(), || std::fs::read(rehearsal.get_path("a/g1/site.toml")).unwrap());
+    let site_file = read_site();
+    for (arguments, message) in [
+        ("add-machine a-0", "already has"),
+        ("remove-machine a-0", "runs a-store-0"),
+        ("add-machine a-3 --cell 1", "no cell"),
+    ] {
+        rehearsal.run_script(&format!("blindlist init {arguments} --dir a/g1")).expect_error(message);
+    }
+    assert_eq!(read_site(), site_file);
+    let count_evaluated_keys =
+        || serde_json::json!(rehearsal.get_reports("a/g1")["a-worker-3"].details)["keys"]["evaluated"].as_u64();
+    run_under_load(&rehearsal, "user", true, || {
+        rehearsal.run_sections(&["Add a machine"]);
+        assert_eq!(list_changes(&before, &rehearsal.get_process_ids()), "a-frontend-6 a-frontend-7 a-worker-3");
+        wait_until("the new worker answers the agent's keys", || count_evaluated_keys() > Some(200));
+        assert_eq!(rehearsal.read_client_config().directories[0].get_unverified().groups.len(), 4);
+        rehearsal.run_script("blindlist init cell 1 --dir a/g1").expect_error("use a higher index");
+        rehearsal.run_sections(&["Remove a machine"]);
+    });
+    assert_eq!(rehearsal.get_process_ids(), before);
+    assert_eq!(rehearsal.read_client_config().directories[0].get_unverified().groups.len(), 3);
+}
+
+#[test]
 fn refused_second_signature_keeps_the_first_seed_file() {
     let rehearsal = Rehearsal::new("");
     rehearsal.run_script(SMALL_PLAN).expect_exit_code(0);

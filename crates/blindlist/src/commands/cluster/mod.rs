@@ -10,12 +10,14 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use blindlist_api::ProcessName;
 use blindlist_deploy::config::{AgentFile, read_toml};
-use blindlist_launcher::LocalCluster;
+use blindlist_launcher::{ClusterError, LocalCluster};
+use blindlist_protocol::Operator;
 use blindlist_runtime::count_cpus;
 use blindlist_service::ProcessState;
 use clap::Subcommand;
 
 use self::creation::CreationArguments;
+use super::export::OperatorArgument;
 use super::init::describe_restore;
 use crate::capacity::check_link_cpus;
 use crate::output::{print_line, print_progress};
@@ -84,6 +86,22 @@ pub enum Command {
         #[arg(long)]
         discard_later_versions: bool,
     },
+    /// Add a worker to each operator's running pool, with its share of frontends; prints the new processes
+    AddMachine {
+        #[command(flatten)]
+        pool: PoolArguments,
+        /// The index of the pool's cell
+        #[arg(long, value_name = "INDEX", default_value_t = 0)]
+        cell: usize,
+    },
+    /// Remove a worker from each operator's running pool, with its share of frontends; prints the removed processes
+    RemoveMachine {
+        #[command(flatten)]
+        pool: PoolArguments,
+        /// The index of the worker [default: the highest]
+        #[arg(long, value_name = "INDEX")]
+        worker: Option<usize>,
+    },
     /// Stop the processes; the data stays
     Down {
         #[command(flatten)]
@@ -109,6 +127,34 @@ pub struct WaitArguments {
     /// The longest wait for the processes to be ready
     #[arg(long, value_name = "SECONDS", default_value_t = 600)]
     timeout: u32,
+}
+
+#[derive(clap::Args)]
+pub struct PoolArguments {
+    /// The cluster directory
+    #[arg(long)]
+    dir: PathBuf,
+    /// Change only this operator's pool
+    #[arg(long, value_enum)]
+    operator: Option<OperatorArgument>,
+    #[command(flatten)]
+    wait: WaitArguments,
+}
+
+impl PoolArguments {
+    /// Prints the names that `change_pool` returns for each selected operator.
+    fn change_pools(
+        &self,
+        change_pool: impl Fn(&mut LocalCluster, Operator, Duration) -> Result<Vec<ProcessName>, ClusterError>,
+    ) -> Result<()> {
+        let mut cluster = LocalCluster::open(&self.dir)?;
+        cluster.set_interrupt_flag(watch_interrupts()?);
+        let selected = self.operator.map(|argument| Operator::BOTH[argument as usize]);
+        for operator in Operator::BOTH.into_iter().filter(|&operator| selected.is_none_or(|other| other == operator)) {
+            change_pool(&mut cluster, operator, self.wait.get_timeout())?.into_iter().try_for_each(print_line)?;
+        }
+        Ok(())
+    }
 }
 
 impl TargetArguments {
@@ -158,6 +204,12 @@ pub fn run(command: Command) -> Result<ExitCode> {
             };
             let declaration = cluster.restore_version(&seed_file, discard_later_versions)?;
             print_line(format_args!("declared {}", describe_restore(&declaration)))?;
+        }
+        Command::AddMachine { pool, cell } => {
+            pool.change_pools(|cluster, operator, timeout| cluster.add_machine(operator, cell, timeout))?;
+        }
+        Command::RemoveMachine { pool, worker } => {
+            pool.change_pools(|cluster, operator, timeout| cluster.remove_machine(operator, worker, timeout))?;
         }
         Command::Down { target, names } => {
             let cluster = target.open_cluster()?;

@@ -3,6 +3,7 @@
 mod deployment;
 mod key_statements;
 mod link_profile;
+mod machines;
 mod pushed_seed;
 mod restore;
 mod seed;
@@ -94,6 +95,15 @@ enum InitStep {
         #[arg(long, value_name = "FILE")]
         addresses: Option<PathBuf>,
     },
+    /// Add a machine to a pool in site.toml, with a worker and its share of frontends; prints the nodes to start
+    AddMachine(machines::AddArguments),
+    /// Remove a pool's machine from site.toml, and move its frontends to other hosts; prints the nodes to start there
+    RemoveMachine {
+        /// The name of its host
+        host: String,
+    },
+    /// Remove the drained_groups from site.toml, once their frontends have stopped
+    RemoveDrainedGroups,
     /// On a host, through remote_command: execute one request of `init push` or `status`
     #[command(hide = true)]
     Receive,
@@ -131,6 +141,9 @@ enum InitStep {
     Configure,
     /// Print the names of the nodes
     Nodes {
+        /// Only the frontends of the drained_groups
+        #[arg(long)]
+        drained: bool,
         #[command(flatten)]
         nodes: NodeSelection,
     },
@@ -181,6 +194,9 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
         InitStep::Cell { index, addresses } => {
             print_line(site.read_plan()?.format_cell_hosts(index, addresses.as_deref())?)
         }
+        InitStep::AddMachine(arguments) => machines::add_machine(&site, arguments),
+        InitStep::RemoveMachine { host } => machines::edit_site(&site, |plan| site.remove_machine(plan, &host)),
+        InitStep::RemoveDrainedGroups => machines::edit_site(&site, |plan| site.remove_drained_groups(plan)),
         InitStep::Receive => {
             print_json(&receive_request(&arguments.dir, std::io::stdin().lock(), read_clock().unix_seconds)?)
         }
@@ -202,7 +218,10 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
             sign_directory(&site, &RootKey::read(&key.root_key)?, validity.get_not_after(DEFAULT_DIRECTORY_DAYS)?)
         }
         InitStep::Configure => configure_nodes(&site),
-        InitStep::Nodes { nodes } => select_nodes(&site, &nodes)?.1.into_iter().try_for_each(print_line),
+        InitStep::Nodes { drained, nodes } => {
+            let (plan, nodes) = select_nodes(&site, &nodes)?;
+            nodes.into_iter().filter(|&node| !drained || plan.is_drained(node)).try_for_each(print_line)
+        }
         InitStep::TicketKey => print_path(site.create_ticket_key()?),
         InitStep::Keys { rotate, nodes } => select_nodes(&site, &nodes)?.1.into_iter().try_for_each(|node| {
             let key = site.request_delegation(node, if rotate { KeyMode::Rotate } else { KeyMode::Keep })?;
