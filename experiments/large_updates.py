@@ -24,7 +24,7 @@ from pathlib import Path
 from capacity import MISSED_OUTCOMES, Json, run_program
 from time_breakdown import fetch_status, read_thread_times
 
-UPDATE_COUNT, STEP_PERCENT = 3, 5
+UPDATE_COUNT, STEP_PERCENT = 3, 7
 
 
 def parse_options() -> argparse.Namespace:
@@ -76,11 +76,11 @@ class Experiment:
             f"--tick-ms {options.tick_seconds * 1000} --clients {client_count} "
             f"--set generation.slots_per_request={options.slots} "
             f"--pool-workers {options.workers} --worker-threads {self.thread_count} "
-            "--set generation.freshness_ms=600000 --set generation.publish_interval_ms=300000"
+            "--set generation.freshness_ms=600000 --set generation.publish_interval_ms=300000 --set publisher_count=1"
         )
         run_program(options.binary, *command.split())
         processes = tomllib.loads((self.directory / "cluster.toml").read_text())["processes"]
-        self.nodes = {node["name"]: node for node in processes if node["name"] not in ("publisher-1", "publisher-2")}
+        self.nodes = {node["name"]: node for node in processes}
         workers = [name for name in self.nodes if "worker" in name]
         starts = [(options.other_cpus, [name for name in self.nodes if name not in workers])]
         starts += [(options.worker_cpus[index :: len(workers)], [name]) for index, name in enumerate(workers)]
@@ -140,7 +140,7 @@ class Experiment:
 
     def measure_capacity(self, estimate: float) -> float:
         capacity = 0.0
-        for percent in range(75, 120, STEP_PERCENT):
+        for percent in range(84, 130, STEP_PERCENT):
             self.add_load(estimate * percent / 100 - capacity)
             if self.measure_share(f"{estimate * percent / 100:.0f} slots/s") < 0.999:
                 break
@@ -210,7 +210,7 @@ def main() -> None:
         experiment = Experiment(options, Path(scratch, "cluster"))
         estimate = options.capacity or experiment.estimate_capacity()
         try:
-            experiment.start_cluster(1.25 * estimate)
+            experiment.start_cluster(1.35 * estimate)
             paths = [experiment.write_update(index) for index in range(UPDATE_COUNT)]
             capacity = options.capacity or experiment.measure_capacity(estimate)
             experiment.add_load(options.load * capacity)

@@ -54,7 +54,8 @@ impl Table {
     fn verify_row(&self, row_id: u32) -> bool {
         let (row, row_count) = (&self.rows[row_id as usize], self.geometry.row_count());
         let subtable = (row_id / row_count) as usize;
-        if !self.iter_trees(subtable).all(|tree| tree.verify_row(row_id % row_count, row)) {
+        // The first tree has the whole row. The row hashes of the stripes are checked against their parents.
+        if !self.iter_trees(subtable).take(1).all(|tree| tree.verify_row(row_id % row_count, row)) {
             return false;
         }
         let mut expected = RowSummary::new_zeroed();

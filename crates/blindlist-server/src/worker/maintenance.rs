@@ -7,6 +7,7 @@ use blindlist_protocol::VersionId;
 use blindlist_runtime::{Executor, Task, Time};
 use blindlist_scan::SliceSpec;
 
+use super::base_selection::{Candidate, select_versions};
 use super::file_writer::{FileContents, FileWriter};
 use super::table::{Table, VersionSlices};
 use super::table_files::compress_slice;
@@ -14,8 +15,8 @@ use super::table_format::TableError;
 
 /// The workers of a cell spread their rebases over this time.
 const REBASE_INTERVAL: Duration = Duration::from_secs(10);
-/// Fewer scanned keys than this, such as the frontends' probes of every version, do not influence a rebase.
-const KEY_COUNT_UNIT: u64 = 1024;
+/// While a version has a large overlay, each worker follows the clients this closely.
+const LARGE_UPDATE_INTERVAL: Duration = Duration::from_secs(1);
 /// The workers of a cell spread their writes of a new base over this time.
 const SAVE_WINDOW: Duration = Duration::from_secs(45);
 /// Each row is verified once in this time.
@@ -54,6 +55,9 @@ pub(super) struct Maintenance {
     rebase_time: Time,
     /// The versions that become the bases of their tables next.
     rebase_targets: Vec<VersionId>,
+    selection_time: Time,
+    /// The version that has a copy, or gets one next.
+    copy_target: Option<VersionId>,
     /// When the leaf at `scrub_cursor` is due.
     scrub_time: Time,
     /// Counts the leaves of all slices in turn.
@@ -71,6 +75,8 @@ impl Maintenance {
             save_time: None,
             rebase_time: now + REBASE_INTERVAL.mul_f64(position),
             rebase_targets: Vec::new(),
+            selection_time: now,
+            copy_target: None,
             scrub_time: now,
             scrub_cursor: 0,
         }
@@ -90,34 +96,81 @@ impl Maintenance {
     }
 
     /// Starts the most urgent job, unless one is running. `newest` is the newest saved version among `held`.
-    pub fn start_job(&mut self, now: Time, held: &[Arc<VersionSlices>], newest: Option<&VersionSlices>) {
+    ///
+    /// `has_spare_table` tells whether the memory for a second table is unused.
+    pub fn start_job(
+        &mut self,
+        now: Time,
+        held: &[Arc<VersionSlices>],
+        newest: Option<&VersionSlices>,
+        has_spare_table: bool,
+    ) {
         if self.task.is_some() {
             return;
         }
         let (is_idle, is_stalled) = (self.writer.is_idle(), self.writer.is_stalled(now));
         let is_held = |save: &Save| held.iter().any(|version| version.has_table(&save.table));
-        if self.save.as_ref().is_some_and(|save| is_stalled || !is_held(save)) {
+        // A save would delay the rebase that is about to outdate it.
+        let is_base_outdated = newest.is_some_and(VersionSlices::has_large_overlay);
+        if self.save.as_ref().is_some_and(|save| is_stalled || is_base_outdated || !is_held(save)) {
             self.cancel_save();
         }
-        if self.save.is_none() && now >= self.rebase_time {
+        let is_urgent = now - self.selection_time >= LARGE_UPDATE_INTERVAL
+            && held.iter().any(|version| version.has_large_overlay());
+        if self.save.is_none() && (now >= self.rebase_time || is_urgent) {
             while self.rebase_time <= now {
                 self.rebase_time += REBASE_INTERVAL;
             }
-            self.rebase_targets = select_rebase_targets(held, newest.map_or(0, |newest| newest.id.number));
+            self.select_targets(now, held, newest.map_or(0, |newest| newest.id.number));
+        }
+        let copy_target = self.copy_target.filter(|_| has_spare_table);
+        if held.iter().any(|version| version.has_copy() != (Some(version.id) == copy_target)) {
+            self.task = Some(self.spawn_copy(held, copy_target));
+            return;
         }
         if let Some(id) = self.rebase_targets.pop_if(|_| is_idle || is_stalled) {
             self.task = held.iter().find(|version| version.id == id).map(|version| self.spawn_rebase(version));
             return;
         }
-        if let Some(newest) =
-            newest.filter(|newest| is_idle && self.save.is_none() && self.is_save_due(now, &newest.table))
-        {
+        if let Some(newest) = newest.filter(|newest| {
+            is_idle && !is_base_outdated && self.save.is_none() && self.is_save_due(now, &newest.table)
+        }) {
             (self.save, self.save_time) = (Some(Save { table: Arc::clone(&newest.table), slice_index: 0 }), None);
         }
         self.task = match self.save.take_if(|_| is_idle) {
             Some(save) => Some(self.spawn_save(save)),
             None => self.spawn_scrub(now, held),
         };
+    }
+
+    fn select_targets(&mut self, now: Time, held: &[Arc<VersionSlices>], saved_number: u64) {
+        (self.selection_time, self.rebase_targets, self.copy_target) = (now, Vec::new(), None);
+        for table in list_tables(held) {
+            let candidates = held.iter().filter(|version| version.has_table(&table)).map(|version| Candidate {
+                id: version.id,
+                key_count: version.take_scanned_key_count(),
+                has_large_overlay: version.has_large_overlay(),
+                has_copy: version.has_copy(),
+            });
+            let selection = select_versions(&Vec::from_iter(candidates), table.get_base().id, saved_number);
+            self.rebase_targets.extend(selection.base);
+            self.copy_target = selection.copy;
+        }
+    }
+
+    /// Drops the copy of every version other than `target`, and then creates that one's.
+    fn spawn_copy(&self, held: &[Arc<VersionSlices>], target: Option<VersionId>) -> JobTask {
+        let versions = held.to_vec();
+        Task::spawn(&*self.executor, move || {
+            versions.iter().filter(|version| Some(version.id) != target).for_each(|version| version.drop_copy());
+            for version in versions.iter().filter(|version| Some(version.id) == target && !version.has_copy()) {
+                match version.create_copy() {
+                    Ok(()) => tracing::info!(version = version.id.number, "copied the version"),
+                    Err(error) => tracing::warn!("version {} is scanned with its overlay: {error}", version.id.number),
+                }
+            }
+            Ok(None)
+        })
     }
 
     fn cancel_save(&mut self) {
@@ -206,19 +259,4 @@ pub(super) fn list_tables(versions: &[Arc<VersionSlices>]) -> Vec<Arc<Table>> {
         }
     }
     tables
-}
-
-/// Returns for each table the version that the most keys have used lately, or else the newest.
-///
-/// A base that is held never moves back, since clients do not. None is above `saved_number`: the files follow the base,
-/// and after a restart the worker reports their version to the stores as saved.
-fn select_rebase_targets(held: &[Arc<VersionSlices>], saved_number: u64) -> Vec<VersionId> {
-    let select_target = |table: Arc<Table>| {
-        let versions = held.iter().filter(|version| version.has_table(&table) && version.id.number <= saved_number);
-        let (_, target) =
-            versions.map(|version| (version.take_scanned_key_count() / KEY_COUNT_UNIT, version.id)).max()?;
-        let base = table.get_base().id;
-        (target > base || !held.iter().any(|version| version.id == base)).then_some(target)
-    };
-    list_tables(held).into_iter().filter_map(select_target).collect()
 }

@@ -1,6 +1,7 @@
 //! The worker: holds its part of the table in each live version, and evaluates keys against it.
 
 mod assignments;
+mod base_selection;
 mod batch;
 mod evaluator;
 mod file_writer;

@@ -14,7 +14,7 @@ use blindlist_scan::Slice;
 use super::assignments::Assignments;
 use super::file_writer::FileWriter;
 use super::held_versions::{HeldVersions, drop_in_job};
-use super::maintenance::{Corruption, Maintenance};
+use super::maintenance::{Corruption, Maintenance, list_tables};
 use super::table::{VersionLabel, VersionSlices};
 use super::table_files::LoadResult;
 use super::table_format::TableError;
@@ -185,7 +185,8 @@ impl SliceSet {
             }
         }
         let newest = live.into_iter().find_map(|id| self.held.find_version(id)).cloned();
-        self.maintenance.start_job(now, self.held.as_slice(), newest.as_deref());
+        let has_spare_table = self.partial.is_none() && list_tables(self.held.as_slice()).len() == 1;
+        self.maintenance.start_job(now, self.held.as_slice(), newest.as_deref(), has_spare_table);
     }
 
     fn is_newest_held(&self) -> bool {

@@ -2,18 +2,23 @@
 //!
 //! The scan job only reads a [`Table`]. Everything else runs in jobs of one executor, so nothing races a rebase.
 
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, RwLock, RwLockReadGuard, Weak};
 
 use blindlist_dpf::Prg;
 use blindlist_protocol::{Manifest, VersionId};
-use blindlist_scan::{Overlay, Scanner, Slice};
+use blindlist_scan::{Overlay, Scanner, Slice, SliceSpec};
 
 use super::table_format::{TableError, TableFormat};
 use super::verification::{compute_checksums, verify_leaves, verify_patches};
 use crate::slice_object::{SliceObject, decompress_part};
 
 const LOCK_MESSAGE: &str = "a panic in a job aborts the process";
+
+/// A difference is large if its compressed patches exceed the size of the slices divided by this,
+const LARGE_DIFFERENCE_DIVISOR: usize = 128;
+/// and this size.
+const MIN_LARGE_DIFFERENCE_SIZE: usize = 1 << 18;
 
 /// The compressed patches from one version to the next: one for each slice.
 type PatchStep = Arc<[Box<[u8]>]>;
@@ -32,6 +37,13 @@ impl Difference {
 
     pub fn list_parts(&self) -> Vec<&[u8]> {
         self.0.iter().flat_map(|step| step.iter().map(|part| &part[..])).collect()
+    }
+
+    /// Returns whether its overlay slows a pool's scan, and applying it in place would hold the scan up.
+    fn is_large(&self, format: &TableFormat) -> bool {
+        let size: usize = self.0.iter().flat_map(|step| step.iter()).map(|part| part.len()).sum();
+        let table_size: usize = format.specs.iter().map(SliceSpec::encoded_size).sum();
+        format.has_whole_rows && size > MIN_LARGE_DIFFERENCE_SIZE.max(table_size / LARGE_DIFFERENCE_DIVISOR)
     }
 
     /// Returns the XOR of both differences, without the steps that cancel.
@@ -94,6 +106,10 @@ pub(super) struct VersionSlices {
     difference: Mutex<Difference>,
     /// For each slice. A scan reads it, and a rebase replaces it, under the lock of that slice.
     overlays: Vec<Mutex<Option<Arc<Overlay>>>>,
+    /// For each slice, the base's with the difference applied, which scans prefer. It lasts only while a large update
+    /// spreads, so no scrub covers it. Probes and clients still detect a memory fault.
+    copies: Vec<Mutex<Option<Arc<Slice>>>>,
+    has_copy: AtomicBool,
     scanned_key_count: AtomicU64,
 }
 
@@ -169,6 +185,8 @@ impl Table {
             table: Arc::clone(self),
             manifest: label.manifest,
             difference: Mutex::new(difference),
+            copies: overlays.iter().map(|_| Mutex::default()).collect(),
+            has_copy: AtomicBool::new(false),
             overlays: overlays.into_iter().map(Mutex::new).collect(),
             scanned_key_count: AtomicU64::new(0),
         });
@@ -215,7 +233,7 @@ impl VersionSlices {
 
     /// Makes this version the base of its table, and returns the difference from the previous base.
     ///
-    /// Scans wait only while one slice is patched. An error means that memory is corrupt and the table unusable.
+    /// Scans wait only while one slice takes a small difference. An error means that memory is corrupt and the table unusable.
     pub fn rebase_table(&self) -> Result<Difference, TableError> {
         let (table, format, change) = (&self.table, &self.table.format, lock(&self.difference).clone());
         let versions: Vec<_> = lock(&table.versions).iter().filter_map(Weak::upgrade).collect();
@@ -227,8 +245,14 @@ impl VersionSlices {
             let mut overlays = differences.iter().map(create_overlay).collect::<Result<Vec<_>, _>>()?;
             table.verify_coded_slice(slice_index)?;
             change.with_patches(format, slice_index, |patches| {
+                // It ends up with the previous slice, which is freed after the lock is released.
+                let mut replacement =
+                    change.is_large(format).then(|| table.read_slice(slice_index).with_patches(patches).ok()).flatten();
                 let mut slice = slice.write().expect(LOCK_MESSAGE);
-                slice.apply_patches(patches)?;
+                match &mut replacement {
+                    Some(replacement) => std::mem::swap(&mut *slice, replacement),
+                    None => slice.apply_patches(patches)?,
+                }
                 for (version, overlay) in versions.iter().zip(&mut overlays) {
                     std::mem::swap(&mut *lock(&version.overlays[slice_index]), overlay);
                 }
@@ -244,6 +268,33 @@ impl VersionSlices {
         }
         *lock(&table.base) = VersionLabel { id: self.id, manifest: self.manifest.clone() };
         Ok(change)
+    }
+
+    pub fn has_large_overlay(&self) -> bool {
+        lock(&self.difference).is_large(&self.table.format)
+    }
+
+    pub fn has_copy(&self) -> bool {
+        self.has_copy.load(Ordering::Relaxed)
+    }
+
+    /// Gives the version slices of its own. After an error, the slices without a copy keep using their overlays.
+    pub fn create_copy(&self) -> Result<(), TableError> {
+        self.has_copy.store(true, Ordering::Relaxed);
+        let difference = lock(&self.difference).clone();
+        for (slice_index, copy) in self.copies.iter().enumerate() {
+            let slice = difference.with_patches(&self.table.format, slice_index, |patches| {
+                Ok(self.table.read_slice(slice_index).with_patches(patches)?)
+            })?;
+            *lock(copy) = Some(Arc::new(slice));
+        }
+        Ok(())
+    }
+
+    pub fn drop_copy(&self) {
+        self.has_copy.store(false, Ordering::Relaxed);
+        // The slices are freed outside their locks.
+        drop(Vec::from_iter(self.copies.iter().map(|copy| lock(copy).take())));
     }
 
     /// Returns the keys that were scanned since the last call, once for each slice.
@@ -263,24 +314,36 @@ pub(super) struct KeyRun<'a> {
     pub answers: Vec<&'a mut [u8]>,
 }
 
-/// Answers the keys of all `runs` from the worker's slice at `slice_index`, in one pass for each table.
-pub(super) fn scan_slice(scanner: &Scanner, slice_index: usize, mut runs: Vec<KeyRun<'_>>) {
-    for runs in runs.chunk_by_mut(|left, right| left.version.has_table(&right.version.table)) {
+/// Answers the keys of all `runs` from the worker's slice at `slice_index`, in one pass for each table and copy.
+pub(super) fn scan_slice(scanner: &Scanner, slice_index: usize, runs: Vec<KeyRun<'_>>) {
+    let mut shared_runs = Vec::new();
+    for mut run in runs {
+        let copy = lock(&run.version.copies[slice_index]).clone();
+        match copy {
+            Some(copy) => scan_runs(scanner, &copy, std::slice::from_mut(&mut run), &[None]),
+            None => shared_runs.push(run),
+        }
+    }
+    for runs in shared_runs.chunk_by_mut(|left, right| left.version.has_table(&right.version.table)) {
         let version = runs[0].version;
         let slice = version.table.read_slice(slice_index);
-        let key_size = blindlist_dpf::get_key_size(slice.spec().coding().geometry().row_count());
         let overlays: Vec<_> = runs.iter().map(|run| lock(&run.version.overlays[slice_index]).clone()).collect();
-        let scan_runs = runs.iter_mut().zip(&overlays).map(|(KeyRun { version, keys, answers }, overlay)| {
-            version.scanned_key_count.fetch_add((keys.len() / key_size) as u64, Ordering::Relaxed);
-            blindlist_scan::KeyRun {
-                prg: &version.prg,
-                overlay: overlay.as_deref(),
-                keys,
-                answers: std::mem::take(answers),
-            }
-        });
-        scanner.scan_runs(&slice, &mut scan_runs.collect::<Vec<_>>());
+        scan_runs(scanner, &slice, runs, &overlays);
     }
+}
+
+fn scan_runs(scanner: &Scanner, slice: &Slice, runs: &mut [KeyRun<'_>], overlays: &[Option<Arc<Overlay>>]) {
+    let key_size = blindlist_dpf::get_key_size(slice.spec().coding().geometry().row_count());
+    let scan_runs = runs.iter_mut().zip(overlays).map(|(KeyRun { version, keys, answers }, overlay)| {
+        version.scanned_key_count.fetch_add((keys.len() / key_size) as u64, Ordering::Relaxed);
+        blindlist_scan::KeyRun {
+            prg: &version.prg,
+            overlay: overlay.as_deref(),
+            keys,
+            answers: std::mem::take(answers),
+        }
+    });
+    scanner.scan_runs(slice, &mut scan_runs.collect::<Vec<_>>());
 }
 
 #[cfg(test)]

@@ -48,8 +48,10 @@ pub(super) fn verify_patches(slice: &Slice, patches: &[&[u8]], new_patches: &[&[
         .extend(new_levels.iter().filter(|level| level.level == 0).flat_map(PatchLevel::entries).map(|entry| entry.0));
     indices.sort_unstable();
     indices.dedup();
-    let leaves: Vec<_> = indices.chunk_by(|left, right| left / LEAF_ROWS == right / LEAF_ROWS).collect();
-    leaves.into_par_iter().with_min_len(MIN_TASK_LEAF_COUNT).all(|rows| verify_rows(slice, rows, &changes, root))
+    // One thread, since all would take half of the CPUs from the scan for as long as a large update needs.
+    indices
+        .chunk_by(|left, right| left / LEAF_ROWS == right / LEAF_ROWS)
+        .all(|rows| verify_rows(slice, rows, &changes, root))
 }
 
 /// Checks the rows with the distinct indices `rows`, which are in one leaf.

@@ -11,6 +11,7 @@ use blindlist_table::{Change, NodeDiff, ROW_SIZE, Record, RowDiff, TableDiff, Th
 
 use super::*;
 use crate::worker::file_writer::FileWriter;
+use crate::worker::maintenance::Maintenance;
 use crate::worker::slices::SliceSet;
 use crate::worker::table_files::{StoredTable, TableFiles, compress_slice};
 use crate::worker::table_format::TableFormats;
@@ -138,10 +139,10 @@ fn create_bit_flip(level: u32, index: u32) -> TableDiff {
 
 #[test]
 fn every_version_stays_exact_while_another_thread_rebases_its_table() {
-    for is_pool in [true, false] {
+    for (is_pool, addition_counts) in [(true, [1, 0, 300]), (false, [1, 0, 300]), (true, [2500, 0, 2500])] {
         let mut fixture = Fixture::new(is_pool);
         let (mut versions, mut copies) = (vec![fixture.create_table()], vec![fixture.load_slices()]);
-        for addition_count in [1, 0, 300] {
+        for addition_count in addition_counts {
             let diff = fixture.publish_version(addition_count);
             versions.push(fixture.derive_version(versions.last().unwrap(), &diff).unwrap());
             copies.push(fixture.load_slices());
@@ -166,7 +167,11 @@ fn every_version_stays_exact_while_another_thread_rebases_its_table() {
         };
         std::thread::scope(|scope| {
             let versions = &versions;
-            let rebase = move |&index: &usize| drop(versions[index].rebase_table().unwrap());
+            let rebase = move |&index: &usize| {
+                versions[(index + 1) % 4].create_copy().unwrap();
+                versions[index].rebase_table().unwrap();
+                versions[(index + 2) % 4].drop_copy();
+            };
             let thread = scope.spawn(move || [3, 0, 2, 1, 3, 1].iter().cycle().take(24).for_each(rebase));
             while !thread.is_finished() {
                 (0..copies[0].len()).for_each(assert_exact);
@@ -175,6 +180,37 @@ fn every_version_stays_exact_while_another_thread_rebases_its_table() {
         (0..copies[0].len()).for_each(assert_exact);
         assert_eq!(versions.iter().map(|version| lock(&version.difference).0.len()).collect::<Vec<_>>(), [1, 0, 1, 2]);
     }
+}
+
+#[test]
+fn large_update_gets_a_copy_until_the_clients_have_left_the_base() {
+    let mut fixture = Fixture::new(true);
+    let mut held = vec![fixture.create_table()];
+    for _ in 0..2 {
+        let diff = fixture.publish_version(2500);
+        held.push(fixture.derive_version(held.last().unwrap(), &diff).unwrap());
+    }
+    held.remove(1);
+    let (executor, mut now) = (Arc::new(InlineExecutor), Time::default());
+    let mut maintenance =
+        Maintenance::new(FileWriter::new(fixture.files.clone(), executor.clone()), executor, 1.0, now);
+    // Returns the base, and whether the new version has a copy, after three seconds with `key_counts` in each tick.
+    let mut run_ticks = |key_counts: [u64; 2], has_spare_table| {
+        for _ in 0..30 {
+            now += Duration::from_millis(100);
+            held.iter()
+                .zip(key_counts)
+                .for_each(|(version, count)| _ = version.scanned_key_count.fetch_add(count, Ordering::Relaxed));
+            assert!(maintenance.collect_result(now).is_none());
+            maintenance.start_job(now, &held, Some(&held[1]), has_spare_table);
+        }
+        (held[0].table.get_base().id.number, held[1].has_copy())
+    };
+    assert_eq!(run_ticks([1000, 0], false), (1, false));
+    assert_eq!(run_ticks([1000, 0], true), (1, true));
+    assert_eq!(run_ticks([300, 700], true), (1, true));
+    assert_eq!(run_ticks([0, 1000], true), (3, false));
+    held[0].table.verify_all_leaves().unwrap();
 }
 
 #[test]
