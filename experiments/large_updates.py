@@ -39,6 +39,7 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--worker-cpus", type=int, nargs="+", required=True, help="divided among all workers")
     parser.add_argument("--other-cpus", type=int, nargs="+", required=True)
     parser.add_argument("--capacity", type=float, help="in slots/s [default: measure it]")
+    parser.add_argument("--first-percent", type=int, default=84, help="of the ramp, relative to `bench scan`")
     parser.add_argument("--load", type=float, default=0.85, help="as a share of the capacity")
     parser.add_argument("--perf", help="write a profile of the updates to this file")
     return parser.parse_args()
@@ -140,7 +141,7 @@ class Experiment:
 
     def measure_capacity(self, estimate: float) -> float:
         capacity = 0.0
-        for percent in range(84, 130, STEP_PERCENT):
+        for percent in range(self.options.first_percent, 130, STEP_PERCENT):
             self.add_load(estimate * percent / 100 - capacity)
             if self.measure_share(f"{estimate * percent / 100:.0f} slots/s") < 0.999:
                 break
