@@ -168,7 +168,7 @@ class Experiment:
 
     def record_timeline(self, timeline: list[str], is_finished: threading.Event) -> None:
         """Appends a worker's backlog in tenths of a second, and each version that it or the clients first have."""
-        seen = set()
+        seen: set[str] = set()
         while not is_finished.wait(1):
             details = fetch_status(self.nodes["a-worker-0"])["details"]
             used_version = max(map(int, self.read_samples()[0][-1]["clients_by_version"]))

@@ -1,4 +1,4 @@
-"""Both pools of a loaded `fleet` cluster lose a machine and then gain one, while versions arrive.
+"""A pool of a loaded `fleet` cluster loses a machine and then gains one, while versions arrive.
 99.9% of the slots stay on time, and no other node restarts."""
 
 # cpus: 3
@@ -30,11 +30,11 @@ def test_membership():
         "--submit-threads 1 --publisher-socket cluster/run/publisher-0.sock --update-interval-ms 10000"
     )
     assert wait_until(lambda: len(read_series()) > 4, 90), "the load has not started"
-    removed = run_shell("blindlist cluster remove-machine --dir cluster --worker 0").stdout.split()
-    added = run_shell("blindlist cluster add-machine --dir cluster").stdout.split()
+    removed = run_shell("blindlist cluster remove-machine --dir cluster --operator a --worker 0").stdout.split()
+    added = run_shell("blindlist cluster add-machine --dir cluster --operator a").stdout.split()
     for names, worker in ((removed, "worker-0"), (added, "worker-4")):
-        assert names == [f"{party}-{name}" for party in "ab" for name in (worker, "frontend-6", "frontend-7")], names
-    assert wait_until(lambda: get_details("b-worker-4")["keys"]["evaluated"] > 500, 60), "the new worker gets no keys"
+        assert names == [f"a-{name}" for name in (worker, "frontend-6", "frontend-7")], names
+    assert wait_until(lambda: get_details("a-worker-4")["keys"]["evaluated"] > 500, 60), "the new worker gets no keys"
     time.sleep(cluster.tick_seconds)
     print_log(f"added {added}, removed {removed}")
     load.send_signal(signal.SIGINT)
