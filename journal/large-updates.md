@@ -5,7 +5,7 @@
 ## Where the time goes
 
 The first guess was the patch jobs. In a profile of all nodes during updates (Zen 3, 8M records, 150,000 changes, four stripes), the largest function of the workers' table thread had 0.25% of the samples.
-That run's load generator was not recorded, so it gave no share of slots on time. The cause is the **overlay**. `bench scan --records 2000000 --batch 6144 --threads 8 --changes N`
+That run's load generator was not recorded, so it gave no share of slots on time. The lasting cost is the **overlay**. `bench scan --records 2000000 --batch 6144 --threads 8 --changes N`
 gives half of the keys a second version. On Zen 5, in slots/s, two runs each:
 
 | Changes | Equal at 16M | Whole records | Cost of a key with the overlay | Four stripes | Cost |
@@ -40,7 +40,18 @@ Only the first has a measured gain of its own: the cost in the table above. The 
 
 ## Results
 
-No cluster run with these changes has finished yet.
+`experiments/large_updates.py --records 2000000 --changes 37500 --stripes 4 --tick-seconds 4 --capacity 15000`, on Zen 5: an eighth of the target's table and updates, with full details and one
+worker of two vCPUs for each operator. The capacity is the rate of `bench scan`. A ramp passed 14,328 slots/s and was not continued. One run each, with no wrong answer:
+
+| At 12,750 slots/s | Before (`306c3021`) | After |
+|---|---|---|
+| On time | 99.892% of 750,752 | 100% of 789,928 |
+| The worker's largest backlog | 1.6 s | 0.7 s |
+| CPU seconds of both workers' table threads and thread pools | 14 | 18 |
+| The three updates are saved; the last is in use | 23 s; 40 s | 21 s; 42 s |
+
+The later commit also has other changes, among them cheaper links. **The overlay is not the only cause:** before, the backlog peaked in the seconds before a version was held, so during its verification.
+The sessions of `load` change version together, which keeps an overlay in use for at most ten seconds.
 
 ## Open
 
