@@ -62,7 +62,7 @@ def start_cluster(options: argparse.Namespace, session_count: int) -> int:
     run_program(
         f"{cluster} up --dir c --profile fleet --no-agent --synthetic {RECORD_COUNT} --max-records {2 * RECORD_COUNT} "
         f"--tick-ms {options.tick_seconds * 1000} --pool-workers {options.workers} --parity-shards 0 "
-        f"--worker-threads {2 if options.role == 'worker' else 1} --datagram-size 1472 "
+        f"--worker-threads {2 if options.role == 'worker' else 1} --datagram-size 1472 --set publisher_count=1 "
         f"--set settings.groups_per_cell={options.groups} --set settings.leases_per_group={lease_count} "
         f"--set generation.slots_per_request={options.slots} {f'--stripes {options.stripes}' if options.stripes else ''}",
         CPUS[options.own_cpus :],
