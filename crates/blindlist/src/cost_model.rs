@@ -8,6 +8,7 @@ use blindlist_table::{SUBTABLE_COUNT, Stripe};
 /// The costs that depend on the stripe count.
 pub struct LayoutCosts {
     /// CPU seconds per slot in one frontend, on a client link with one slot per request.
+    /// It includes the send threads. journal/link-throughput.md derives it.
     frontend_seconds_per_slot: f64,
     /// CPU seconds on each end of a link between a frontend and a worker, for the room of one slot, used or not.
     link_seconds_per_slot: f64,
@@ -18,14 +19,14 @@ pub struct LayoutCosts {
 }
 
 const WHOLE_RECORD_COSTS: LayoutCosts = LayoutCosts {
-    frontend_seconds_per_slot: 32e-6,
+    frontend_seconds_per_slot: 24e-6,
     link_seconds_per_slot: 1.28e-6,
     link_slot_size: 640.0,
     relative_scan_rate: 1.0,
 };
 
 const STRIPED_COSTS: LayoutCosts = LayoutCosts {
-    frontend_seconds_per_slot: 32e-6,
+    frontend_seconds_per_slot: 23e-6,
     link_seconds_per_slot: 1.28e-6,
     link_slot_size: 640.0,
     relative_scan_rate: 0.8,
