@@ -123,17 +123,23 @@ fn write_edits(
     take_edits: impl FnOnce() -> Vec<QueuedEdit> + Send + 'static,
 ) {
     let ((requester_sender, requesters), popular_hosts) = (mpsc::channel(), Arc::clone(popular_hosts));
-    let clock = Arc::clone(writer);
+    let (clock, unstarted) = (Arc::clone(writer), Arc::new(Mutex::new(Some(take_edits))));
+    let planned = Arc::clone(&unstarted);
     let planner: Planner = Box::new(move |table, metadata| {
         let popular_hosts = Arc::clone(&lock(&popular_hosts));
         let mut sources =
             Sources::open(table, None, metadata, &popular_hosts, clock.read_unix_seconds()).map_err(Failure::from);
-        let requesters: Vec<_> = take_edits().into_iter().filter_map(|edit| edit(&mut sources)).collect();
+        let edits = lock(&planned).take().map(|take_edits| take_edits()).unwrap_or_default();
+        let requesters: Vec<_> = edits.into_iter().filter_map(|edit| edit(&mut sources)).collect();
         let sources = sources.ok().filter(|_| !requesters.is_empty()).ok_or("every edit is refused")?;
         let _ = requester_sender.send(requesters);
         Ok(sources.into_update())
     });
     let result = writer.write_version(planner, dry_run);
+    // The node has refused the request without running the planner.
+    if let (Err(failure), Some(take_edits)) = (&result, lock(&unstarted).take()) {
+        take_edits().into_iter().for_each(|edit| drop(edit(&mut Err(failure.clone()))));
+    }
     for requester in requesters.try_iter().flatten() {
         let _ = requester.send(result.clone());
     }

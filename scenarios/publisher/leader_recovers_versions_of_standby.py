@@ -1,0 +1,49 @@
+"""DUR10: every disk returns to an old copy, except the standby's and the prefilter directory. The leader stops because
+of that directory, and `publish` says so. Once the standby has started and the stores have fetched its versions, the
+leader continues from them.
+
+Control: no disk returns to an old copy.
+"""
+
+import shutil
+from pathlib import Path
+
+from common import run_scenario, wait_until
+
+
+def run_case(cluster, is_control):
+    data_directory, copy_directory = f"{cluster.directory}/data", f"{cluster.root}/old-data"
+
+    def start_nodes():
+        cluster.start_cluster("--prefilter")
+        cluster.run_command("cluster start", "--wait", "publisher-1")
+
+    start_nodes()
+    cluster.publish_lines(["first.example"], "--update")
+    cluster.run_command("cluster down")
+    shutil.copytree(data_directory, copy_directory)
+    start_nodes()
+    cluster.publish_lines(["saved.example"], "--update")
+    version = cluster.save_version()
+    wait_until(lambda: f"saved version={version}\n" in cluster.read_log("publisher-1"))
+    assert cluster.check_url("saved.example") == "listed"
+    cluster.run_command("cluster down")
+    names = [path.name for path in Path(cluster.directory, "nodes").iterdir() if path.name != "publisher-1"]
+    if not is_control:
+        for name in set(names) & {path.name for path in Path(copy_directory).iterdir()}:
+            shutil.rmtree(f"{data_directory}/{name}")
+            shutil.move(f"{copy_directory}/{name}", data_directory)
+    cluster.run_command("cluster start", *names)
+    wait_until(lambda: is_control or "filter_directory knows of a saved version" in cluster.read_log("publisher-0"))
+    if not is_control and "rolled back" not in cluster.publish_lines(["later.example"], "--update", check=False).stderr:
+        return True, "`publish` does not name the conflict"
+    cluster.run_command("cluster start", "publisher-1")
+    try:
+        wait_until(lambda: cluster.publish_lines(["later.example"], "--update", check=False).returncode == 0, 40)
+    except TimeoutError:
+        return True, "the leader refuses every publication"
+    count = cluster.count_listed(["first.example", "saved.example", "later.example"])
+    return count != 3, f"{count} of 3 confirmed entries are listed"
+
+
+run_scenario(run_case)
