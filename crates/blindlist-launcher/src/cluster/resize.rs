@@ -1,7 +1,7 @@
 //! A change of a running cluster's table and link profile, in the steps of the runbook.
 //!
-//! The files state how far a change has come, so a later call continues it. Stopped nodes are skipped, and read the files
-//! when they start.
+//! The files state how far a change has come, so a later call continues it. Stopped and paused nodes are skipped, and read
+//! the files when they start or resume.
 
 use std::collections::BTreeSet;
 use std::fs::File;
@@ -223,6 +223,10 @@ impl Resize<'_> {
             }
             Ok(is_current)
         })?;
+        for &name in nodes.iter().filter(|&&name| cluster.get_state(name) == ProcessState::Paused) {
+            // The signal stays pending until the process resumes.
+            cluster.reload_process(name)?;
+        }
         self.wait_for_running(&restarted, "be ready", |_, report| Ok(report.health.is_ready))
     }
 

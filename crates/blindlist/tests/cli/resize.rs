@@ -84,3 +84,18 @@ fn interrupted_change_of_the_link_profile_continues_beside_a_dead_node() {
     assert_eq!(fixture.run("export --operator a").stdout.lines().count(), 40_000);
     assert_eq!(read_public_file("client.toml").unwrap(), client_file);
 }
+
+#[test]
+fn node_that_is_paused_during_a_change_of_the_link_profile_follows_it_after_resuming() {
+    let fixture = Fixture::new();
+    write_hosts(&fixture, "first.txt", 0..100);
+    fixture.run("cluster up --list first.txt --max-records 7000").expect_exit_code(0);
+    let (cluster, store) = (fixture.open_cluster(), "b-store-1".parse::<ProcessName>().unwrap());
+    cluster.pause_process(store).unwrap();
+    let version = fixture.run_json("resize --max-depth 14 --max-records 40000")["version"].as_u64();
+    assert!(version.is_some());
+    cluster.resume_process(store).unwrap();
+    wait_until("the store has the version whose depth exceeds the first link profile", || {
+        cluster.get_process_status(store).unwrap().report.is_some_and(|report| report.health.version >= version)
+    });
+}
