@@ -33,6 +33,10 @@ HOT_HOST_COUNT = 30
 EXCEPTION = [None, ""]
 # In bytes, around the boundaries of a stripe's chunks.
 DETAIL_SIZES = [0, 7, 49, 50, 51, 100, 101, 150, 151, 199, 200, 200]
+# By hash, the entries of concurrent writers. No agent checks them, and the digest of an export omits them.
+LEDGER_KEYS = {
+    hashlib.sha256(key.encode()).hexdigest(): key for key in (f"ledger-{index}.test/" for index in range(200))
+}
 SHELL_PRELUDE = """set -e; source "$REHEARSAL"; network=10.77 site=g1
 sign_offline() {
     copy_site $1/$site $1/medium/$site
@@ -196,9 +200,9 @@ def is_process_running(pid):
 class Deployment:
     """Three parties with three hosts per operator. self.record is everything that the checker may use, besides the captures."""
 
-    def __init__(self, plan_options, tmpfs_size=None, max_records=20000, **spec_fields):
+    def __init__(self, plan_options, tmpfs_size=None, max_records=20000, publisher_count=1, **spec_fields):
         run_shell(
-            f"blindlist plan --publishers 1 --records {max_records} --machines 3 --machine-cpus 2 --scan-rate 1 {plan_options} --output plan"
+            f"blindlist plan --publishers {publisher_count} --records {max_records} --machines 3 --machine-cpus 2 --scan-rate 1 {plan_options} --output plan"
         )
         text = open("plan/spec.toml").read()
         for name, value in spec_fields.items():
@@ -257,11 +261,14 @@ class Deployment:
             "revocations": [],
             "searches": [],
             "expectations": [],
+            "writes": [],
+            "profile_changes": [],
         }
         self.random = random.Random(os.environ.get("SEED", "1"))
         self.rules, self.captures, self.lock = {}, [], threading.Lock()
         self.state, self.states, self.unconfirmed_changes = {}, [{}], {}
         self.is_checking, self.is_publishing, self.start_time = True, True, time.time()
+        self.use_leader, self.command_timeout_seconds = False, 45
 
     def print_log(self, text):
         sys.stdout.write(f"[{time.time() - self.start_time:6.1f}] {text}\n")
@@ -399,8 +406,15 @@ class Deployment:
                     {"corrupt_live": self.corrupt_files, "delete_live": self.wipe_disk}[kind](name)
                 time.sleep(seconds)
 
+    def find_leader(self):
+        details = {name: self.get_status(name).get("details", {}) for name in self.get_names("publisher")}
+        leaders = [(status["epoch"], name) for name, status in details.items() if status.get("is_leader")]
+        return max(leaders)[1] if leaders else None
+
     def run_publisher_command(self, *arguments):
-        result = run_command("blindlist", *arguments, "--config", self.nodes["publisher-0"]["config"])
+        """Runs at a random publisher, which takes over for a write, or at the leader if there is one and use_leader is set."""
+        name = self.use_leader and self.find_leader() or self.random.choice(self.get_names("publisher"))
+        result = run_command("blindlist", *arguments, "--config", self.nodes[name]["config"])
         match = re.search(r'"version":\s*(\d+)', result.stdout)
         return (int(match[1]) if match and result.returncode == 0 else None), result.stderr
 
@@ -454,7 +468,9 @@ class Deployment:
         self.record["publications"].append(publication)
         self.unconfirmed_changes = changes
         while self.is_publishing:
-            version, publication["error"] = self.run_publisher_command(*arguments, "--timeout", 45)
+            version, publication["error"] = self.run_publisher_command(
+                *arguments, "--timeout", self.command_timeout_seconds
+            )
             if version:
                 publication.update(version=version, end=time.time())
                 self.unconfirmed_changes = {}
@@ -505,16 +521,15 @@ class Deployment:
                 listing = json.loads(line)
                 result = run_command("blindlist", "export", "--config", config, "--version", listing["version"])
                 rows = map(json.loads, result.stdout.splitlines())
-                digest = (
-                    None
-                    if result.returncode
-                    else compute_list_digest({row["hash"]: [row["threat_type"], row["detail"]] for row in rows})
-                )
+                records = {row["hash"]: [row["threat_type"], row["detail"]] for row in rows}
+                ledger = {key: records.pop(hash)[1] for hash, key in LEDGER_KEYS.items() if hash in records}
+                digest = None if result.returncode else compute_list_digest(records)
                 self.record["exports"].append(
                     {
                         "history": len(self.record["restores"]),
                         "store": name,
                         "digest": digest,
+                        "ledger": ledger,
                         "listing": listing,
                         "error": result.stderr[-200:],
                     }
@@ -598,13 +613,14 @@ class Agent:
             "uses_streams": uses_streams,
             "starts": [],
         }
+        sources = [os.path.abspath(f"publisher/data/g1/{node}/filters") for node in deployment.get_names("publisher")]
         open(f"{name}/agent.toml", "w").write(
             f'client_file = "../client.toml"\napi_socket = "api.sock"\nstate_directory = "state"\n'
             f'management_address = "{self.ip}:9000"\nsafe_browsing_address = "127.0.0.1:983"\n'
             + (
                 ""
                 if "filter_source" in extra_config
-                else 'filter_source = "../publisher/data/g1/publisher-0/filters"\n'
+                else f'filter_source = "{sources[0]}"\nfilter_mirrors = {json.dumps(sources[1:])}\n'
             )
             + extra_config
         )

@@ -13,9 +13,10 @@ import itertools
 import os
 import signal
 import sys
+import threading
 import time
 
-from common import IS_CONTROL, Deployment, run_isolated, run_shell, start_thread, wait_until
+from common import IS_CONTROL, LEDGER_KEYS, Deployment, format_entry, run_isolated, run_shell, start_thread, wait_until
 
 SCENARIOS = {}
 STRIPED_SUITE = 33
@@ -25,19 +26,20 @@ def add_scenario(function):
     SCENARIOS[function.__name__.removeprefix("run_")] = function
 
 
-def start_deployment(options, copy_count=1, tmpfs_size=None, update_ticks=6, agent_config="", **fields):
+def start_deployment(
+    options, copy_count=1, tmpfs_size=None, update_ticks=6, agent_config="", rollback_share=0.1, **fields
+):
     """Starts copy_count agents for each load, on UDP and on streams, and the updates."""
-    plan_options = (
-        f"--profile fleet --clients 100 --tick-ms {options.tick_ms or 1000} --slots-per-client {options.slots}"
-    )
+    plan_options = f"--profile fleet --stripes 1 --clients 100 --tick-ms {options.tick_ms or 1000} --slots-per-client {options.slots}"
     plan_options += " --data-shards 2 --parity-shards 1" * options.coded
     if options.profile == "small":
         plan_options = f"--profile small --clients {20 * copy_count} --tick-ms {options.tick_ms or 200} --slots-per-client 8 --data-shards 2 --parity-shards 1"
     fields |= {"freshness_ms": options.freshness_ms, "publish_interval_ms": options.freshness_ms // 2}
     fields |= {"prefilter_bits": options.prefilter_bits} if options.prefilter_bits else {}
+    fields |= dict(setting.split("=") for setting in options.set)
     fields |= {"suite": STRIPED_SUITE} if options.stripes > 1 else {}
     deployment = Deployment(plan_options, tmpfs_size, options.records, **fields)
-    deployment.start_captures()
+    deployment.start_captures(not options.no_server_capture)
     if agent_config:
         copy_mirror()
     for index in range(copy_count):
@@ -50,7 +52,7 @@ def start_deployment(options, copy_count=1, tmpfs_size=None, update_ticks=6, age
     deployment.expect(
         "AVA12", deployment.wait_for_agents(20 + 3 * deployment.tick_seconds), "all agents answer after their start"
     )
-    deployment.start_publishing(max(update_ticks * deployment.tick_seconds, 1.5), options.bulk_share, 0.1)
+    deployment.start_publishing(max(update_ticks * deployment.tick_seconds, 1.5), options.bulk_share, rollback_share)
     deployment.deadline = time.time() + options.seconds
     return deployment
 
@@ -388,6 +390,172 @@ def run_resize(options):
     return deployment
 
 
+def start_ledger_writers(deployment):
+    """One writer counts upwards in an entry, and another allows one entry after another. Neither repeats a request."""
+    counter_key, *allowed_keys = LEDGER_KEYS.values()
+    open("ledger.jsonl", "w").writelines(format_entry(key, ["other", "0"]) for key in LEDGER_KEYS.values())
+    assert wait_until(lambda: deployment.run_publisher_command("publish", "--update", "ledger.jsonl")[0], 60)
+
+    def run_writer(create_write):
+        for index in range(1, len(allowed_keys)):
+            if time.time() < deployment.deadline:
+                key, value, arguments = create_write(index)
+                version, error = deployment.run_publisher_command(*arguments, "--timeout", 6)
+                deployment.record["writes"].append({"key": key, "value": value, "version": version, "error": error})
+                time.sleep(deployment.random.uniform(1, 8))
+
+    def create_count(index):
+        open("counter.jsonl", "w").write(format_entry(counter_key, ["other", str(index)]))
+        return counter_key, index, ["publish", "--update", "counter.jsonl"]
+
+    return [
+        start_thread(run_writer, create_count),
+        start_thread(run_writer, lambda index: (allowed_keys[index], None, ["allow", allowed_keys[index]])),
+    ]
+
+
+def cut_links(deployment, first_names, second_names, seconds):
+    """Drops the datagrams between two sets of nodes."""
+    ends = [
+        [address.split(":") for name in names for address in deployment.nodes[name]["addresses"]]
+        for names in (first_names, second_names)
+    ]
+    rules = [
+        f"ip saddr {source[0]} udp sport {source[1]} ip daddr {destination[0]} udp dport {destination[1]} drop"
+        for pair in itertools.product(*ends)
+        for source, destination in itertools.permutations(pair)
+    ]
+    with deployment.record_fault("cut_links", first_names + second_names, True) as fault:
+        deployment.set_rules(id(fault), rules)
+        time.sleep(seconds)
+        deployment.set_rules(id(fault), [])
+
+
+@add_scenario
+def run_failover(options):
+    """Three writers use three publishers, while the leader fails together with a standby, a store or the operators' link."""
+    deployment = start_deployment(options, rollback_share=0, publisher_count=3)
+    deployment.command_timeout_seconds = 8
+    writers, get_names = start_ledger_writers(deployment), deployment.get_names
+    for generator in iterate_rounds(deployment):
+        deployment.use_leader = generator.random() < 0.5
+        leader, seconds = deployment.find_leader() or "publisher-0", generator.choice([3, 8, 14])
+        standby = generator.choice([name for name in get_names("publisher") if name != leader])
+        party, store = generator.choice("ab"), generator.choice(get_names("store"))
+        leader_faults = [
+            (deployment.inject_fault, kind, [leader], seconds, True)
+            for kind in ("kill", "pause", "pause", "cut", "cut_inbound", "cut_outbound", "wipe", "old_disk")
+        ] + [
+            (cut_links, deployment, [leader], get_names(f"{party}-store{suffix}"), seconds) for suffix in ("", "-[01]")
+        ]
+        other_faults = [
+            (deployment.inject_fault, kind, [name], seconds / 2, True)
+            for kind in ("old_disk", "wipe", "pause")
+            for name in (standby, store)
+        ] + [(cut_links, deployment, get_names("a-store"), get_names("b-store"), seconds + 8)] * 2
+        for thread in [start_thread(*generator.choice(faults)) for faults in (leader_faults, other_faults)]:
+            thread.join()
+        expect_recovery(deployment, "ELE3", "a failover")
+        deployment.expect("ELE3", wait_until(deployment.find_leader, 30), "a publisher leads")
+        time.sleep(generator.uniform(0, 4))
+    for thread in writers:
+        thread.join()
+    return deployment
+
+
+def change_link_profile(deployment, stripe_count, tick_ms):
+    """Runs the block of the runbook. As it says, a failed step is repeated."""
+    changes, frontends = deployment.record["profile_changes"], deployment.get_names("a-frontend")
+    changes.append({"start": time.time(), "tick_ms": tick_ms})
+    profile_options = f"--stripes {stripe_count} --tick-ms {tick_ms}"
+    deployment.print_log(f"link profile {profile_options}")
+
+    def run_step(script):
+        is_met = wait_until(lambda: run_shell(script, False).returncode == 0, 120, 1)
+        deployment.expect("PRO1", is_met, script)
+
+    def reload_parties():
+        run_step("update_parties")
+        deployment.expect("PRO1", deployment.wait_for_nodes(90), "all nodes are ready")
+
+    def sign_profiles(arguments):
+        run_shell(f"""blindlist init link-profile --dir publisher/$site --root-key publisher/offline/root.toml {arguments}
+            send_files publisher link-profiles.toml""")
+        reload_parties()
+        is_met = wait_until(lambda: deployment.run_publisher_command("resize", "--timeout", 60)[0], 120, 1)
+        deployment.expect("PRO1", is_met and deployment.wait_for_nodes(90), f"resize after {arguments}")
+
+    def move_groups(moved_count, draining_count):
+        value = (
+            f"{{ profile_serial = {len(changes)}, moved_groups = {moved_count}, draining_groups = {draining_count} }}"
+        )
+        run_shell(f"sed -i -e '1i group_move = {value}' -e '/^group_move/d' {{a,b}}/$site/site.toml")
+        run_step("update_parties")
+
+    sign_profiles(profile_options)
+    for group in range(len(frontends) // 2):
+        move_groups(group, 1)
+        time.sleep(deployment.tick_seconds + 4)
+        move_groups(group + 1, 0)
+        with deployment.fault_lock:
+            deployment.inject_fault("kill", deployment.get_names(f"frontend-({2 * group}|{2 * group + 1})$"), 0)
+        deployment.expect("PRO1", deployment.wait_for_nodes(90), f"all nodes are ready after group {group}")
+    sign_profiles("--finish")
+    changes[-1]["end"] = time.time()
+
+
+def choose_group(deployment, generator):
+    group = generator.randrange(len(deployment.get_names("a-frontend")) // 2)
+    return deployment.get_names(f"{generator.choice(['a', 'b', '[ab]'])}-frontend-({2 * group}|{2 * group + 1})$")
+
+
+@add_scenario
+def run_profile(options):
+    """The stripes and the tick change back and forth, while the leader, a store, a worker or a group fails."""
+    deployment = start_deployment(options, publisher_count=3)
+    deployment.use_leader, deployment.fault_lock = True, threading.Lock()
+    tick_ms = round(1000 * deployment.tick_seconds)
+    profiles = itertools.cycle([(5 - options.stripes, tick_ms + 200), (options.stripes, tick_ms)])
+    for generator in iterate_rounds(deployment):
+        thread = start_thread(change_link_profile, deployment, *next(profiles))
+        while thread.is_alive():
+            names = generator.choice(
+                [[deployment.find_leader() or "publisher-0"], choose_group(deployment, generator)]
+                + [[generator.choice(deployment.get_names(role))] for role in ("store", "worker")]
+            )
+            with deployment.fault_lock:
+                kind = generator.choice(["kill", "pause", "cut", "wipe"])
+                deployment.inject_fault(kind, names, generator.choice([1, 7]), len(names) == 1)
+            thread.join(generator.uniform(6, 12))
+        expect_recovery(deployment, "PRO1", "a change of the link profile")
+        serials = {deployment.get_status(name)["details"]["link_profile_serial"] for name in deployment.agents}
+        deployment.expect(
+            "PRO1", serials == {len(deployment.record["profile_changes"])}, f"agents' profiles: {serials}"
+        )
+        time.sleep(10 * deployment.tick_seconds)
+    return deployment
+
+
+@add_scenario
+def run_groups(options):
+    """One frontend group fails at one operator or at both, together with the leader."""
+    deployment = start_deployment(options, publisher_count=3)
+    deployment.record["moves_clients"] = True
+    for generator in iterate_rounds(deployment):
+        kind, seconds = generator.choice(["kill", "pause", "cut"]), 12 * deployment.tick_seconds
+        threads = [
+            start_thread(deployment.inject_fault, kind, choose_group(deployment, generator), seconds),
+            start_thread(deployment.inject_fault, kind, [deployment.find_leader() or "publisher-0"], seconds, True),
+        ]
+        time.sleep(7 * deployment.tick_seconds)
+        is_met = deployment.wait_for_agents(4 * deployment.tick_seconds)
+        deployment.expect("GRP1", is_met, "all agents are protected while a group is away")
+        for thread in threads:
+            thread.join()
+        expect_recovery(deployment, "GRP1", "the loss of a group")
+    return deployment
+
+
 def export_backup(deployment):
     """Stops the updates, writes backup.seed, and returns its step."""
     deployment.stop_publishing()
@@ -549,7 +717,7 @@ def run_revoke(options):
 
 def run_scenario(options):
     deployment = SCENARIOS[options.scenario](options)
-    deployment.record["stripe_count"] = options.stripes
+    deployment.record["stripe_count"] = 4 if deployment.record["profile_changes"] else options.stripes
     deployment.finish_record()
     import history_rules
 
@@ -572,6 +740,8 @@ if __name__ == "__main__":
     )
     parser.add_argument("--coded", action="store_true", help="give profile fleet an erasure-coded cell")
     parser.add_argument("--udp-only", action="store_true", help="start no agent on streams")
+    parser.add_argument("--no-server-capture", action="store_true", help="check the traffic of client links only")
+    parser.add_argument("--set", action="append", default=[], metavar="NAME=VALUE", help="a field of spec.toml")
     parser.add_argument("--copies", type=int, default=1, help="rolling: the agents of each kind")
     parser.add_argument("--publisher-only", action="store_true", help="revoke: only the publisher's key")
     parser.add_argument("--control", action="store_true")

@@ -3,6 +3,7 @@
 import bisect
 import collections
 import hashlib
+import itertools
 import json
 import os
 import re
@@ -201,6 +202,9 @@ def check_answers(record, history, report):
     statuses, match_counts = collections.defaultdict(list), collections.Counter()
     for status in record["statuses"]:
         statuses[status["pid"]].append(status)
+    # docs/agent.md: a change of the link profile extends the timeout.
+    longest_tick = max((change["tick_ms"] / 1000 for change in record["profile_changes"]), default=None)
+    move_seconds = 2 * (longest_tick + generation["deadline_ms"] / 1000) if longest_tick else 0
     status_times = {pid: [status["end"] for status in values] for pid, values in statuses.items()}
     for check in record["checks"]:
         name, start, results = check["agent"], check["start"], check["results"]
@@ -224,7 +228,7 @@ def check_answers(record, history, report):
         )
         report.require(
             "AVA1 B5 the result arrives within check_timeout",
-            is_paused or end - start <= check["timeout"] + SLACK_SECONDS,
+            is_paused or end - start <= check["timeout"] + move_seconds + SLACK_SECONDS,
             check,
         )
         report.require(
@@ -299,10 +303,11 @@ def check_answers(record, history, report):
             is_disturbed = find_faults(
                 record, start - settle_seconds, end, lambda fault: name in fault["names"] or not fault["is_tolerated"]
             ) or any(start - settle_seconds <= time <= end for time in record["agents"][name]["starts"])
-            # With stripes, a detail has only the slots that no decision needs.
+            # With stripes, a detail has only the slots that no decision needs. Concurrent writers also replace its
+            # version before four ticks have passed.
             lacks_detail = (
                 record["stripe_count"] > 1
-                and check["load"] != "serial"
+                and (check["load"] != "serial" or record["writes"])
                 and result["code"] == "timeout"
                 and "verified_threat_type" in result
             )
@@ -445,7 +450,7 @@ def check_answers(record, history, report):
                 record,
                 history.issue_times[first],
                 history.issue_times[second],
-                lambda fault: "publisher-0" in fault["names"],
+                lambda fault: any("publisher" in name for name in fault["names"]),
             )
             report.require(
                 "FRE5 a version follows within publish_interval_ms",
@@ -467,6 +472,44 @@ def check_answers(record, history, report):
         "light suspected checks, median and max (s)": latencies
         and (round(float(numpy.median(latencies)), 1), round(max(latencies), 1)),
     }
+
+
+def check_ledger(record, report):
+    """Follows the entries of the concurrent writers through the exported versions."""
+    ledgers = {export["listing"]["version"]: export["ledger"] for export in record["exports"] if export["digest"]}
+    ledgers = {number: ledger for number, ledger in sorted(ledgers.items()) if ledger}
+    for (_, before), (number, after) in itertools.pairwise(ledgers.items()):
+        is_monotonic = all(key in before and int(value) >= int(before[key]) for key, value in after.items())
+        report.require("ELE2 no version undoes a write, or applies it after a later one", is_monotonic, number)
+    for write in filter(lambda write: write["version"], record["writes"]):
+        value = ledgers.get(write["version"], {write["key"]: "unsaved"}).get(write["key"])
+        report.require("ELE1 a confirmed write is in its version", str(value) == str(write["value"]), write, value)
+    report.figures["writes, confirmed"] = (
+        len(record["writes"]),
+        sum(bool(write["version"]) for write in record["writes"]),
+    )
+
+
+def check_moving_clients(record, packets, report):
+    """Compares each agent's datagrams to one operator, whichever group and profile it uses, with those of idle agents."""
+    agents = {agent["ip"]: name for name, agent in record["agents"].items() if not agent["uses_streams"]}
+    tick, sends = record["spec"]["generation"]["request_interval_ms"] / 1000, collections.defaultdict(list)
+    start = max(agent["starts"][0] for agent in record["agents"].values()) + 16 + 2 * tick
+    for packet in packets:
+        if packet.protocol == "udp" and packet.source[0] in agents and packet.time > start:
+            sends[agents[packet.source[0]], packet.destination[0].rsplit(".", 1)[0]].append(packet)
+    idle_sizes = {packet.size for (name, _), sent in sends.items() if "idle" in name for packet in sent}
+    for key, sent in sends.items():
+        sizes = {packet.size for packet in sent}
+        report.require("PRO2 GRP2 a busy agent sends the sizes of an idle one", sizes <= idle_sizes, key, sizes)
+        times = numpy.array([packet.time for packet in sent])
+        counts = numpy.diff(numpy.flatnonzero(numpy.diff(times, prepend=0) > 0.08))
+        report.figures[f"{key}: ticks by datagram count"] = dict(collections.Counter(counts.tolist()))
+        if not record["profile_changes"]:
+            expected = 2 * ((times[-1] - times[0]) / tick + 1)
+            report.require(
+                "GRP2 an agent sends two requests in each tick", abs(len(sent) - expected) < 2, key, len(sent), expected
+            )
 
 
 def read_server_links(path):
@@ -812,8 +855,13 @@ def check_record(record, server_links, client_packets):
     report = Report()
     check_answers(record, History(record, report), report)
     check_decision_times(record, report)
-    check_server_links(record, server_links, report)
-    check_client_links(record, client_packets, report)
+    check_ledger(record, report)
+    if record["profile_changes"] or record.get("moves_clients"):
+        check_moving_clients(record, client_packets, report)
+    # These rules assume one link profile.
+    if not record["profile_changes"]:
+        check_server_links(record, server_links, report)
+        check_client_links(record, client_packets, report)
     return report
 
 
