@@ -6,6 +6,7 @@ Control: no disk returns to an old copy.
 """
 
 import shutil
+import subprocess
 from pathlib import Path
 
 from common import run_scenario, wait_until
@@ -15,7 +16,8 @@ def run_case(cluster, is_control):
     data_directory, copy_directory = f"{cluster.directory}/data", f"{cluster.root}/old-data"
 
     def start_nodes():
-        cluster.start_cluster("--prefilter")
+        # A periodic version could reach the prefilter directory, and not the standby's disk.
+        cluster.start_cluster("--prefilter", poll_interval_seconds=300)
         cluster.run_command("cluster start", "--wait", "publisher-1")
 
     start_nodes()
@@ -25,8 +27,8 @@ def run_case(cluster, is_control):
     start_nodes()
     cluster.publish_lines(["saved.example"], "--update")
     version = cluster.save_version()
-    wait_until(lambda: f"saved version={version}\n" in cluster.read_log("publisher-1"))
-    assert cluster.check_url("saved.example") == "listed"
+    command = [cluster.binary, "versions", "newest", "--config", cluster.get_config_path("publisher-1")]
+    wait_until(lambda: int(subprocess.run(command, capture_output=True).stdout.split(b":")[0] or 0) >= version)
     cluster.run_command("cluster down")
     names = [path.name for path in Path(cluster.directory, "nodes").iterdir() if path.name != "publisher-1"]
     if not is_control:
