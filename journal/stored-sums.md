@@ -51,6 +51,9 @@ Ratios to today's kernel on one slice: the median of the rounds, with the quarti
 
 In the first column, today's kernel itself gains 1.06 from 6,144 keys. Three other series of the second gave 1.09, 1.09 and 1.25 for the bold row.
 
+`bench scan --records 4000000 --batch 12288 --threads 8 --changes 0 --row-ranges 1`, alternately and with every answer verified, gave 16,049, 14,307 and 17,262 slots/s for `384b76a`,
+and 16,669, 18,607 and 18,403 with two levels: **1.04, 1.30 and 1.07 times.**
+
 | Change | Own effect on Zen 5 |
 |---|---|
 | One stored level | 1.03 with 6,144 keys, 1.06 with 12,288 |
@@ -83,7 +86,8 @@ have batches near those of 14 threads at 16M. The other worker is the same progr
 | 3, 5 s | One level, blocks of 6,144 | Not logged | 5,159; 4,734 | 0.92 (0.89-0.98) |
 | 3, 5 s | Two levels, blocks of 6,144 | 3,072; 6,144 | 4,705; 4,298 | 0.91 (0.89-0.94) |
 | 3, 5 s | Two levels, blocks of 12,288 | 3,072; 12,288 | 5,204; 5,519 | 1.06 (1.02-1.08) |
-| 2, 5 s | The same | 1,536; 11,872 | 3,534; 3,854 | 1.09 (1.06-1.12) |
+| 2, 5 s | The same | 1,536 to 3,072; 11,872 | 3,534; 3,854 | 1.09 (1.06-1.12) |
+| 2, 3 s | The same, limited by the deadline | 1,536; 6,272 | 3,609; 3,793 | 1.05 (0.98-1.11) |
 
 - **The deadline is not the obstacle on a Zen 5.** At 5 s, the steps of 3 threads had all 12,288 keys. A Zen 3 worker of 14 threads [evaluates](time-breakdown.md) up to 1,400 keys/s, so its longest rotation of 3 s has 4,200, where the sums gain under 1.2 even alone.
 - **The worker loses a part of the kernel's gain.** In the second row it got 2.17 vCPUs against 2.34, with all 8 busy: a preempted thread delays a whole tile, whereas today's threads steal its leaves.
