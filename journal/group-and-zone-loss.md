@@ -46,12 +46,14 @@ two requests, at intervals that grow with the absence. It moves only after a sta
 
 ### Results
 
-| 7,650 real sessions, 3 groups, 85% of the leases, 30 s tick, one run | Ticks 1 and 2 | Tick 3 | Ticks 4 to 12 |
+| 7,650 real sessions, 3 groups, 85% of the leases, 30 s tick, one run each | Ticks 1 and 2 | Tick 3 | Ticks 4 to 12 |
 |---|---|---|---|
 | Slots on time, with a lost slot counted a tick late | 68%, 67% | 76% | 100% |
-
+| The same, with a lost slot counted in its own tick | 68%, 52% | 97.4% | 100% |
 
 A slot counted as lost only at the next tick, so the series showed the losses of tick 2 in tick 3. A slot to an operator without a serving frontend is now given up after one and a half deadlines.
+The 200 slots that remain in tick 3 were probably sent at the end of tick 2. No answer was wrong. A third run, beside other tests on the same CPUs, had only 96% on time before the fault, and was discarded.
+At a 4 s tick the group had 95% of its leases again 33 s after its return.
 
 ## Bug 842
 
