@@ -43,7 +43,7 @@ up to 4,800 records, details of up to 200 bytes and five agents on UDP. No run h
 
 Of 105 concurrent writes, 64 were confirmed. Four runs of `profile` gave no record: an invalid tick, the stalled disk, saturated CPUs, and the dropped line.
 
-Single cases that held: the leader's death during `resize`, also with a dead group; a leader with outdated profiles, whose resize is refused; a list that grows to four times the first
+Single cases that held: the leader's death during `resize`, also with a dead group; a leader with outdated profiles, whose resize is refused; a list that grows to over four times the first
 profile's limit, with a restarted and a wiped agent; old disks everywhere but on the leader; the revocation and replacement of the leader's key.
 
 Reading the election and the choice of a profile showed no way for one operator to fork the history or to mark a device beyond its links. It can depose each leader, which holds back versions and feeds.
