@@ -4,7 +4,7 @@
 of two bilinear schemes gained 1.34 times on one thread, and 1.17 to 1.28 on 32. The targets were 1.3 times in `bench scan` and 1.25 times on a running cluster; below 1.15 there, the worker keeps its kernel.
 
 **Result: not adopted.** The kernel gains 1.15 to 1.23 times on a Zen 5 with 12,288 keys, and 0.98 to 1.10 with 3,072. In a running cluster, a worker with a deadline of 5 s and 6.5 times the memory evaluated
-**1.06 to 1.09 times** the keys with its best settings. Striped rows, the default of `fleet`, lose. The kernel, the worker and their tests are in [experiments/stored_sums](../experiments/stored_sums/README.md).
+**1.06 to 1.10 times** the keys with its best settings. Striped rows, the default of `fleet`, lose. The kernel, the worker and their tests are in [experiments/stored_sums](../experiments/stored_sums/README.md).
 
 **No idle machine was available.** The Zen 5 figures (family 26) are from 8 vCPUs of a virtual machine whose other 24 were compiling, with shared caches, memory and probably cores.
 The Zen 3 (family 25) had 32 vCPUs, which its host kept waiting for 19 to 37% of the time. So each comparison alternates in one process, or runs both sides at once. All are by wall time.
@@ -87,6 +87,7 @@ have batches near those of 14 threads at 16M. The other worker is the same progr
 | 3, 5 s | Two levels, blocks of 6,144 | 3,072; 6,144 | 4,705; 4,298 | 0.91 (0.89-0.94) |
 | 3, 5 s | Two levels, blocks of 12,288 | 3,072; 12,288 | 5,204; 5,519 | 1.06 (1.02-1.08) |
 | 2, 5 s | The same | 1,536 to 3,072; 11,872 | 3,534; 3,854 | 1.09 (1.06-1.12) |
+| 2, 5 s | The same again | 2,624; 12,288 | 3,666; 4,035 | 1.10 (1.06-1.17) |
 | 2, 3 s | The same, limited by the deadline | 1,536; 6,272 | 3,609; 3,793 | 1.05 (0.98-1.11) |
 
 - **The deadline is not the obstacle on a Zen 5.** At 5 s, the steps of 3 threads had all 12,288 keys. A Zen 3 worker of 14 threads [evaluates](time-breakdown.md) up to 1,400 keys/s, so its longest rotation of 3 s has 4,200, where the sums gain under 1.2 even alone.
