@@ -22,7 +22,7 @@ Pacing, staggering and a lower weight cannot help with that, since every worker 
 
 | Change | Effect |
 |---|---|
-| The version that clients move to gets a **copy** of the slices, in the memory that is planned for a second table | Its keys have no overlay. Its pass is separate, so a split population has smaller batches |
+| With stripes, the version that clients move to gets a **copy** of the slices, in the memory that is planned for a second table | Its keys have no overlay. Its pass is separate, so a split population has smaller batches |
 | Base and copy take turns: one that clients have left moves to the newest version before they arrive. The choice is made every second instead of every ten | Consecutive updates find their slices ready |
 | A large difference is applied to a copy of each slice, which is swapped in | No scan waits for the patching under the slice's lock |
 | Patches are verified on one thread instead of all | The scan keeps its CPUs, and the version is held later |
@@ -52,6 +52,10 @@ worker of two vCPUs for each operator. The capacity is the rate of `bench scan`.
 
 The later commit also has other changes, among them cheaper links. **The overlay is not the only cause:** before, the backlog peaked in the seconds before a version was held, so during its verification.
 The sessions of `load` change version together, which keeps an overlay in use for at most ten seconds.
+
+**With whole records the copy was a loss.** The same run with `--stripes 1 --capacity 7000` (the rate of `bench scan`, without a ramp) had 100% of 255,792 slots on time before, with a backlog of
+up to 1.4 s, and 98.55% of 285,576 after. The misses lasted six seconds, while the table thread made copies and rebased on one of the worker's two CPUs. So only striped tables get a copy now.
+Whole records keep the other changes, and **that combination has not been measured.**
 
 ## Open
 

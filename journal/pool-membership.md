@@ -28,6 +28,7 @@ pool's size. So one more machine needed a restart of the whole operator, or a se
 | Simulator: one of ten workers leaves and joins at 85% of nine workers' speed, with 10 s between the members' reloads | At least 99.9%, asserted |
 | 1,020 sessions; a pool of four gains a machine and loses two; drained clients release and join (2 s tick) | 92.6% and 92.5% |
 | The same with the move below (4 s tick) | 23,365 of 23,365 |
+| The scenario: one machine leaves and one joins, four runs | 100% in three; 99.3% in one, while unit tests loaded the same four CPUs |
 
 **Wrong guess: the workers' links would be the hard part.** They cost no slot from the first run. The misses were clients of a drained group, which released their lease and joined
 another, at about three ticks each. They now use the trial with which a client returns after the loss of its group: one request goes to the new group, while the

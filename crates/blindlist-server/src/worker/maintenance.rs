@@ -97,13 +97,13 @@ impl Maintenance {
 
     /// Starts the most urgent job, unless one is running. `newest` is the newest saved version among `held`.
     ///
-    /// `has_spare_table` tells whether the memory for a second table is unused.
+    /// `allows_copy` tells whether a version may have a copy, which takes the memory of a second table.
     pub fn start_job(
         &mut self,
         now: Time,
         held: &[Arc<VersionSlices>],
         newest: Option<&VersionSlices>,
-        has_spare_table: bool,
+        allows_copy: bool,
     ) {
         if self.task.is_some() {
             return;
@@ -123,7 +123,7 @@ impl Maintenance {
             }
             self.select_targets(now, held, newest.map_or(0, |newest| newest.id.number));
         }
-        let copy_target = self.copy_target.filter(|_| has_spare_table);
+        let copy_target = self.copy_target.filter(|_| allows_copy);
         if held.iter().any(|version| version.has_copy() != (Some(version.id) == copy_target)) {
             self.task = Some(self.spawn_copy(held, copy_target));
             return;

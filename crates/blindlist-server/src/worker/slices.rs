@@ -10,12 +10,13 @@ use blindlist_protocol::messages::{Fetcher, ObjectName};
 use blindlist_protocol::{OperatorSettings, Trust, VersionId, VersionKey};
 use blindlist_runtime::{Executor, Task, Time};
 use blindlist_scan::Slice;
+use blindlist_table::Stripe;
 
 use super::assignments::Assignments;
 use super::file_writer::FileWriter;
 use super::held_versions::{HeldVersions, drop_in_job};
 use super::maintenance::{Corruption, Maintenance, list_tables};
-use super::table::{VersionLabel, VersionSlices};
+use super::table::{Table, VersionLabel, VersionSlices};
 use super::table_files::LoadResult;
 use super::table_format::TableError;
 use crate::SliceObject;
@@ -185,8 +186,11 @@ impl SliceSet {
             }
         }
         let newest = live.into_iter().find_map(|id| self.held.find_version(id)).cloned();
-        let has_spare_table = self.partial.is_none() && list_tables(self.held.as_slice()).len() == 1;
-        self.maintenance.start_job(now, self.held.as_slice(), newest.as_deref(), has_spare_table);
+        // With whole records, making the copy costs more than the overlay does (journal/large-updates.md).
+        let is_striped = |table: &Table| table.format.find_stripe_index(Stripe::WHOLE).is_none();
+        let tables = list_tables(self.held.as_slice());
+        let allows_copy = self.partial.is_none() && matches!(&tables[..], [table] if is_striped(table));
+        self.maintenance.start_job(now, self.held.as_slice(), newest.as_deref(), allows_copy);
     }
 
     fn is_newest_held(&self) -> bool {
