@@ -50,7 +50,7 @@ Of the 2,500 new seeds from 21,000,000, the simulator ran the 332 that change th
 |---|---|
 | `manifest_whose_table_exceeds_the_link_profile_is_refused` | Calls `check_table_size`, where the limit now is. The values are the same |
 | `link_profile_needs_the_publishers_root_and_the_deployments_fixed_values` | Replaced by `link_profiles_need_...`, with its three cases and five more |
-| The simulator's request checker | Exempts the gaps of a client from when it lacks a group of its profile until it has one. Sizes are still checked, and the bound on exempt ticks is unchanged |
+| The simulator's request checker | Exempts the gaps of a client from when it lacks a group of its profile until it has one. Sizes are still checked. These requests raised the exempt share to 4.8%, so they have their own count and bound, and the 2% hold for all others |
 | Its response and server checkers | Expect the profile of each frontend process and group |
 | Its queue checker | Allows the longest timeout that the client has had |
 | One seed in five that is not intercepted | Also changes the profile, beside its faults, restores and resizes |

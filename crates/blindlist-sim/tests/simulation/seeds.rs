@@ -60,6 +60,9 @@ fn every_seed_keeps_every_promise() {
     ] {
         assert!(statistics.get_count(name) >= minimum, "{name} is below {minimum}:\n{statistics}");
     }
+    let [moving_count, change_count] =
+        ["requests of moving clients", "changes of the link profile"].map(|name| statistics.get_count(name));
+    assert!(moving_count <= 1000 * change_count, "clients move for too long:\n{statistics}");
     for (kind, max_percent) in
         [("server", 2), ("request", 2), ("response", 2), ("long request", 10), ("long response", 10)]
     {

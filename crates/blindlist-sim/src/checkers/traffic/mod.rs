@@ -90,6 +90,7 @@ impl TrafficChecker {
 
     /// A link whose tick is over 1 s has few ticks in a run, of which the first is exempt, so it is counted apart.
     pub fn add_counts(&self, cluster: &Cluster, statistics: &mut Statistics) {
+        statistics.add_count("requests of moving clients", self.requests.moving_count);
         let [request, response] = match cluster.link_profile().request_interval_ms {
             ..=1000 => ["request", "response"],
             _ => ["long request", "long response"],

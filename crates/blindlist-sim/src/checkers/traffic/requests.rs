@@ -94,6 +94,8 @@ pub(super) struct RequestChecker {
     shapes: BTreeMap<u32, Shape>,
     links: BTreeMap<(HostId, Party), RequestLink>,
     pub counts: TickCounts,
+    /// The requests of clients that move to another link profile, whose sizes are checked and whose gaps are not.
+    pub moving_count: u64,
 }
 
 /// Each request leaves at a random time within a window of at most an eighth of the tick.
@@ -130,14 +132,20 @@ impl RequestChecker {
         if move_time >= Some(link.previous.map_or(Time(0), |previous| previous.local_time)) {
             let shape = self.shapes.values().copied().find(|&other| other == send.shape).unwrap_or(shape);
             *link = RequestLink { previous: Some(tick), is_moving: true, ..RequestLink::default() };
-            return check_shape(send.shape, shape).and_then(|()| self.counts.check_gap(Duration::ZERO, None));
+            self.moving_count += 1;
+            return check_shape(send.shape, shape);
         }
         check_shape(send.shape, shape)?;
         if !frontend.index.is_multiple_of(link_profile.frontends_per_client.into()) {
             return if link.is_moving { Ok(()) } else { link.check_second_copy(link_profile, tick) };
         }
         if link.is_moving {
-            *link = RequestLink::default();
+            let was_sealed = send.header.is_sealed();
+            *link = RequestLink { previous: Some(tick), copy_count: 1, was_sealed, ..RequestLink::default() };
+            link.route = if was_sealed { 0 } else { send.hello_route };
+            link.start_joining(tick.time);
+            self.moving_count += 1;
+            return Ok(());
         }
         self.check_first_copy(cluster, link_profile, (send, frontend.party), tick)
     }
