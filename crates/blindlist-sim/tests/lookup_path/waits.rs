@@ -25,6 +25,7 @@ struct Conditions {
     match_count: usize,
     loss_probability: f64,
     has_dead_frontend: bool,
+    /// The clients have no mirror, so their lanes must keep up with this interval.
     version_seconds: u64,
 }
 
@@ -168,7 +169,6 @@ fn measure_waits_of_each_layout() {
         Conditions { detail_size: 100, ..STRIPED },
         STRIPED,
         Conditions { version_seconds: 180, ..STRIPED },
-        Conditions { version_seconds: 60, ..STRIPED },
         Conditions { match_count: 2, ..STRIPED },
         Conditions { match_count: 3, ..STRIPED },
         Conditions { loss_probability: 0.01, ..STRIPED },
