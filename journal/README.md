@@ -35,6 +35,7 @@ One file for each key decision: the problem, the options with their numbers, wha
 - [The innermost loop of each backend](scan-register-tiles.md)
 - [Strassen's algorithm in the scan](scan-strassen.md)
 - [Three key vectors, and the table as streams](scan-streams.md)
+- [Stored sums, which were not adopted](stored-sums.md)
 
 ## Table and feeds
 
@@ -68,6 +69,8 @@ One file for each key decision: the problem, the options with their numbers, wha
 - [A fleet client's bytes](client-bytes.md)
 - [Returning from an outage](outage-recovery.md)
 - [What survives a change of network](link-identity.md)
+- [The loss of a group or a zone](group-and-zone-loss.md)
+- [The slot rate of a frontend and of a worker's links](link-throughput.md)
 - [A second transport](stream-transport.md)
 - [The client's CPU time and memory](client-cpu.md)
 - [Keeping demand away from the sending thread](client-queue.md)
@@ -91,6 +94,8 @@ One file for each key decision: the problem, the options with their numbers, wha
 - [Resizing a running deployment](resize.md)
 - [One deployment, and the upgrade to 0.3.0](one-deployment.md)
 - [A restore is declared](versions-declared-restores.md)
+- [A change of the link profile](link-profile-change.md)
+- [The election of a publisher](publisher-election.md)
 
 ## Tools
 
@@ -199,7 +204,7 @@ One file for each key decision: the problem, the options with their numbers, wha
 - [Bug 505: A frontend with endpoints replied from another address of its host](bug-505-reply-address.md)
 - [Bug 506: A thread died or stalled while its process looked healthy](bug-506-dead-and-stalled-threads.md)
 - [Bug 507: temporary disk faults stopped a store for good, and full stores never pruned](bug-507-temporary-faults.md)
-- [Bug 508: a restarted store waits for a dead one if a standby is configured (open)](bug-508-dead-store-beside-standby.md)
+- [Bug 508: a restarted store waits for a dead one if a standby is configured](bug-508-dead-store-beside-standby.md)
 - [Bug 509: A client never left a group that responded but refused](bug-509-refusing-group.md)
 - [Bug 510: A client whose first request of each session was dropped never recovered](bug-510-first-request-dropped.md)
 - [Bug 511: Clients that joined together took long to recover, and took the slots of admitted ones](bug-511-recovery-in-bursts.md)
@@ -405,7 +410,7 @@ One file for each key decision: the problem, the options with their numbers, wha
 - [Bug 1242: a stalled read of the stored prefilter leaves checks without a result](bug-1242-stalled-read-hangs-checks.md)
 - [Bug 1243: a client stayed `protected` while a write stalled](bug-1243-stalled-write-stays-protected.md)
 - [Bug 1244: `check` printed an answer after its version had expired](bug-1244-check-prints-expired-answer.md)
-- [Bug 1300: each operator can end with another history if the signers of a jump restart (open)](bug-1300-restarted-signers-split-history.md)
+- [Bug 1300: each operator can end with another history if the signers of a jump restart](bug-1300-restarted-signers-split-history.md)
 - [Bug 1340: a listed page kept the download of an empty document in its own tab](bug-1340-empty-document-keeps-download.md)
 - [Bug 1341: the extension's test suite could hang](bug-1341-extension-suite-hangs.md)
 - [Bug 1342: a burst of Safe Browsing requests lost the one on a kept-alive connection](bug-1342-burst-evicts-kept-alive-connection.md)
@@ -512,7 +517,7 @@ One file for each key decision: the problem, the options with their numbers, wha
 - [Bug 2040: a line break or bullet before a threat cancelled a listing](bug-2040-threat-after-line-break.md)
 - [Bug 2041: a replaced address misled the check for missed keys (also 2042)](bug-2041-replaced-address-misleads-push.md)
 - [Bug 2043: an unused site took the export for a later generation](bug-2043-export-marks-unused-generation.md)
-- [Bug 2044: two returning disks of different histories stop a restore (open)](bug-2044-two-histories-block-restore.md)
+- [Bug 2044: two returning disks of different histories stop a restore](bug-2044-two-histories-block-restore.md)
 - [Bug 2045: a generation on another host was seeded, and got no later change](bug-2045-next-publisher-elsewhere-misses-changes.md)
 - [Bug 2046: a push skipped another generation's invalid `site.toml`](bug-2046-push-ignores-invalid-site-file.md)
 - [Bug 2100: the report of a navigation that never started got an unlisted page's file deleted](bug-2100-stale-navigation-report.md)
@@ -524,7 +529,7 @@ One file for each key decision: the problem, the options with their numbers, wha
 - [Bug 2143: `phishing (not malware)` withdrew its row](bug-2143-negation-of-other-threat-withdraws-row.md)
 - [Bug 2200: revocations compared a key with its host's present address (also 2201 to 2204)](bug-2200-ledger-lacks-addresses.md)
 - [Bug 2205: a site that returned to its host accepted an export from before its removal](bug-2205-returning-site-accepts-old-export.md)
-- [Bug 2206: one old disk stops the refill of three empty ones (open)](bug-2206-one-old-disk-blocks-refill.md)
+- [Bug 2206: one old disk stops the refill of three empty ones](bug-2206-one-old-disk-blocks-refill.md)
 - [Bug 2220: `no malware, phishing or spam` did not withdraw its entry](bug-2220-negated-enumeration-keeps-listing.md)
 - [Bug 2221: a held file confirmed itself when it was parsed again](bug-2221-held-file-confirms-itself.md)
 - [Bug 2222: one late `non-delivery scam` refused the whole feed](bug-2222-negated-other-word-refuses-feed.md)
@@ -540,7 +545,7 @@ One file for each key decision: the problem, the options with their numbers, wha
 - [Bug 2280: `https://a.test/my payload` also listed `a.test/my`](bug-2280-word-of-path-read-as-label.md)
 - [Bug 2300: a signature hides a missed key of a host that has moved (open; also 2301, 2305)](bug-2300-moved-host-hides-missed-revocation.md)
 - [Bug 2302: `init seed` found no old publisher beside a linked site (also 2303, 2304)](bug-2302-linked-site-finds-no-publisher.md)
-- [Bug 2340: a multipath host keeps its links when its other uplink changes (open)](bug-2340-multipath-uplink-keeps-links.md)
+- [Bug 2340: a multipath host keeps its links when its other uplink changes](bug-2340-multipath-uplink-keeps-links.md)
 - [Bug 2341: a cut download confirmed an equal one after a change of settings](bug-2341-held-download-confirms-itself.md)
-- [Bug 2342: `init seed` accepts an old export if `--dir` names the target of a linked site (open)](bug-2342-link-target-accepts-old-export.md)
-- [Bug 2343: `allow HOST` misses a narrower entry if two downloads overlap its searches (open)](bug-2343-allow-searches-two-partial-downloads.md)
+- [Bug 2342: `init seed` accepts an old export if `--dir` names the target of a linked site](bug-2342-link-target-accepts-old-export.md)
+- [Bug 2343: `allow HOST` misses a narrower entry if two downloads overlap its searches](bug-2343-allow-searches-two-partial-downloads.md)
