@@ -65,6 +65,8 @@ One file for each key decision: the problem, the options with their numbers, wha
 - [A slot that survives the network](located-slots.md)
 - [The pool of whole-table workers](worker-pool.md)
 - [The pool near its limit](pool-capacity.md)
+- [A pool that changes by one machine, and workers without updates](pool-membership.md)
+- [Large updates under load](large-updates.md)
 - [Paced links](paced-links.md)
 - [A fleet client's bytes](client-bytes.md)
 - [Returning from an outage](outage-recovery.md)
@@ -122,6 +124,7 @@ One file for each key decision: the problem, the options with their numbers, wha
 - [Independent check of the changes since 0.2.0](promise-check.md)
 - [Independent check of resizes, stripes, restores and exceptions](independent-check-0.3.0.md)
 - [Independent check of imports and feeds](independent-check-feeds.md)
+- [Independent check of failover and link profiles](independent-check-failover.md)
 - [Design errors and the tests that exclude them](design-errors.md)
 - [Checks that claimed more than they checked](check-exemptions.md)
 - [Second reading of changed tests and limits](test-changes.md)
