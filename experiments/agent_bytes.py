@@ -32,7 +32,9 @@ def capture_agent(binary: str, directory: Path) -> list[tuple[float, int]]:
     command = ["timeout", str((TICK_COUNT + 2) * TICK_SECONDS), "tcpdump", "-i", "lo", "-lnqtt", expression]
     with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as capture:
         update = directory / "update.jsonl"
-        update.write_text(json.dumps({"op": "upsert", "url": "new.example/", "threat_type": "malware", "detail": "x" * 200}))
+        update.write_text(
+            json.dumps({"op": "upsert", "url": "new.example/", "threat_type": "malware", "detail": "x" * 200})
+        )
         run_command(binary, "publish", "--dir", directory, "--update", update)
         time.sleep(4 * TICK_SECONDS)
         result = subprocess.run([binary, "check", "--dir", directory, "https://new.example/"], stdout=sys.stderr)
@@ -61,7 +63,9 @@ def main() -> None:
     start = datagrams[0][0] + TICK_SECONDS / 2
     sizes = [size for seconds, size in datagrams if start <= seconds < start + TICK_COUNT * TICK_SECONDS]
     daily_bytes = (sum(sizes) + IPV4_UDP_HEADER_SIZE * len(sizes)) * 86_400 / (TICK_COUNT * TICK_SECONDS)
-    print(f"{len(sizes)} datagrams of {sorted(set(sizes))} bytes in {TICK_COUNT} ticks: {daily_bytes / 1e6:.2f} MB a day")
+    print(
+        f"{len(sizes)} datagrams of {sorted(set(sizes))} bytes in {TICK_COUNT} ticks: {daily_bytes / 1e6:.2f} MB a day"
+    )
 
 
 if __name__ == "__main__":
