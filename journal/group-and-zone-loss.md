@@ -1,6 +1,6 @@
 # The loss of a group, a zone or an operator's frontends
 
-All runs were on a Zen 5 virtual machine that others kept busy, with development builds.
+All runs were on a Zen 5 virtual machine beside other load, with development builds.
 
 ## Both frontends of a group die
 

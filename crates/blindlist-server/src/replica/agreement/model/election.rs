@@ -5,7 +5,8 @@
 //! lets a node proceed. A receiver keeps a report for any time, which covers loss, delay, partitions and crashes.
 //!
 //! A node learns of epoch 2 only at the last moment at which that enables a step, because knowing it earlier only
-//! disables others. A node that has a quorum of reports acts at once, and other pairs are discarded. Runs in which the successor completes the first leader's proposal are left to the parent model.
+//! disables others. A node that has a quorum of reports acts at once, and other pairs are discarded. Runs in which the
+//! successor completes the first leader's proposal are left to the parent model.
 
 use blindlist_protocol::{ByteArray, MAX_PUBLISHERS};
 use stateright::{Checker, HasDiscoveries, Model, Property};
