@@ -72,6 +72,9 @@ impl ReservedKey {
 /// A modification time, in Unix seconds and nanoseconds.
 pub(crate) type FileTime = (i64, i64);
 
+/// The start of the BLAKE3 hash of a file's bytes.
+pub(crate) type FileDigest = [u8; 16];
+
 /// When and where a watched file was last imported.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct ImportStamp {
@@ -79,6 +82,8 @@ pub(crate) struct ImportStamp {
     pub modification_time: FileTime,
     /// The publisher that has imported the last one. Earlier releases have not recorded it.
     pub publisher_id: Option<u64>,
+    /// That of the last one, unless it was downloaded or an earlier release has imported it.
+    pub file_digest: Option<FileDigest>,
 }
 
 /// The last file of a feed of which nothing was held.

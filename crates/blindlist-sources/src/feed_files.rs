@@ -13,15 +13,16 @@ use crate::catalog::{FileTime, ImportStamp};
 use crate::download::{Downloader, compute_url_digest};
 use crate::feed_settings::{SETTINGS_FILE_NAME, WatchedSettings, create_settings_error, parse_settings};
 use crate::file_access::FileAccess;
+use crate::file_history::FileHistory;
 use crate::{Contents, ParsedFile};
 
 /// The endings that download tools give to incomplete files, and editors and package managers to backups.
 const IGNORED_SUFFIXES: &str = ".tmp .temp .part .partial .crdownload .download .filepart .aria2 \
     ~ # .bak .backup .old .orig .rej .save .swp .swo .dpkg-old .dpkg-dist .rpmsave .rpmnew";
 /// The longest wait for a directory listing or a file's metadata.
-const METADATA_TIMEOUT: Duration = Duration::from_secs(10);
+pub(crate) const METADATA_TIMEOUT: Duration = Duration::from_secs(10);
 /// The longest time for which an import may read nothing. It sorts its entries after the last read.
-const READ_TIMEOUT: Duration = Duration::from_secs(120);
+pub(crate) const READ_TIMEOUT: Duration = Duration::from_secs(120);
 /// Raising it makes publishers parse every file again, after a change to what an import yields.
 const IMPORT_REVISION: u32 = 5;
 /// In the publisher's data directory.
@@ -30,12 +31,14 @@ const MAX_LOGGED_ENTRIES: usize = 20;
 /// The file in which release 0.1.0 names the feed files that it published last.
 const FORMAT_1_STATE_FILE_NAME: &str = "published-feeds";
 
+/// The inode, the size and the change time.
+pub(crate) type FileIdentity = (u64, u64, FileTime);
+
 /// A file as it was at one time.
 #[derive(Clone, PartialEq, Eq)]
 pub(crate) struct FeedFile {
-    path: PathBuf,
-    /// The inode, the size and the change time.
-    identity: (u64, u64, FileTime),
+    pub path: PathBuf,
+    pub identity: FileIdentity,
     modification_time: FileTime,
 }
 
@@ -44,6 +47,15 @@ impl FeedFile {
     fn inspect(path: &Path) -> io::Result<Option<Self>> {
         let metadata = path.metadata()?;
         Ok(metadata.is_file().then(|| Self::from_metadata(path, &metadata)))
+    }
+
+    pub fn get_size(&self) -> u64 {
+        self.identity.1
+    }
+
+    /// Returns whether its path still has this file.
+    pub fn is_unchanged(&self) -> bool {
+        Self::inspect(&self.path).ok().flatten().as_ref() == Some(self)
     }
 
     /// Returns whether the file was last changed, moved or copied before the Unix time `time`.
@@ -103,6 +115,7 @@ pub struct FeedDirectory {
     debounce_interval: Duration,
     access: FileAccess,
     downloader: Downloader,
+    pub(crate) history: FileHistory,
 }
 
 impl FeedDirectory {
@@ -125,6 +138,7 @@ impl FeedDirectory {
             debounce_interval,
             access: FileAccess::default(),
             downloader,
+            history: FileHistory::load(data_directory),
         }
     }
 
@@ -132,9 +146,13 @@ impl FeedDirectory {
         self.path.is_some()
     }
 
-    /// Returns the stamp of an import of `file` by this publisher.
-    pub(crate) fn create_stamp(&self, file: &FeedFile) -> ImportStamp {
-        ImportStamp { modification_time: file.modification_time, publisher_id: Some(self.publisher_id) }
+    /// Returns the stamp of an import of `file` as `name` by this publisher.
+    pub(crate) fn create_stamp(&self, name: &str, file: &FeedFile) -> ImportStamp {
+        ImportStamp {
+            modification_time: file.modification_time,
+            publisher_id: Some(self.publisher_id),
+            file_digest: self.history.get_digest(name, file),
+        }
     }
 
     /// Returns the publisher of `stamp`, if it is known to be another one.
@@ -152,6 +170,7 @@ impl FeedDirectory {
         }
     }
 
+    /// Also records the files in the history.
     pub(crate) fn list_files(&self) -> io::Result<DirectoryListing> {
         let Some(path) = &self.path else { return Ok(DirectoryListing::default()) };
         let (settings, entries) = self.access.run_operation(path, METADATA_TIMEOUT, |path, _| {
@@ -168,7 +187,9 @@ impl FeedDirectory {
                 files.extend(file.flatten().transpose().map(|file| (name, file)));
             }
         }
-        Ok(DirectoryListing { files, settings })
+        let listing = DirectoryListing { files, settings };
+        self.history.record_listing(&listing, &self.access);
+        Ok(listing)
     }
 
     /// Downloads the feeds that are due, and returns whether there was one.
@@ -247,8 +268,7 @@ impl FeedDirectory {
         let listed_file = file.clone();
         let result = self.access.run_operation(&file.path, READ_TIMEOUT, move |path, report_progress| {
             let result = import_files(&[path.into()], &options, report_progress);
-            let is_unchanged = FeedFile::inspect(path).ok().flatten() == Some(listed_file);
-            if is_unchanged { Ok(result) } else { Err(io::Error::other("the file is being written")) }
+            if listed_file.is_unchanged() { Ok(result) } else { Err(io::Error::other("the file is being written")) }
         });
         let result = result.flatten().map_err(|error| FileRefusal { cause: error.to_string(), is_permanent: false })?;
         let mut import = result.map_err(|error| FileRefusal {
@@ -271,7 +291,7 @@ impl FeedDirectory {
         let next_change_time = import.next_change_time.and_then(|time| time.duration_since(UNIX_EPOCH).ok());
         let parsed = ParsedFile {
             fingerprint: self.compute_fingerprint(file, settings),
-            stamp: self.create_stamp(file),
+            stamp: self.create_stamp(name, file),
             rules: settings.rules,
             ending: summary.ending.clone(),
             cancelled_count: summary.cancelled_count,

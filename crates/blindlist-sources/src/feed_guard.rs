@@ -37,7 +37,7 @@ impl Default for FileRules {
 pub struct ParsedFile {
     pub(crate) fingerprint: String,
     pub(crate) stamp: ImportStamp,
-    /// The other publisher that has imported the feed last, if the file is unchanged since this one started.
+    /// The other publisher that has imported the feed last, if the file may be an old copy from before this term.
     pub(crate) predecessor_id: Option<u64>,
     pub(crate) rules: FileRules,
     pub(crate) ending: Ending,
@@ -104,7 +104,7 @@ impl ImportStamp {
             Some("the file is older than the published one")
         } else {
             is_inherited
-                .then_some("the file differs from the published one, and is unchanged since this publisher took over")
+                .then_some("the file precedes this publisher's takeover, and is not known to succeed the published one")
         }
     }
 }

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use blindlist_runtime::lock;
 use serde::{Deserialize, Serialize};
 
-use crate::catalog::{Catalog, FeedState, PublishedSettings};
+use crate::catalog::{Catalog, FeedState, ImportStamp, PublishedSettings};
 use crate::feed_files::{DirectoryListing, FeedFile, may_be_temporary};
 use crate::feed_settings::{SETTINGS_FILE_NAME, WatchedSettings, normalize_settings, parse_settings};
 use crate::{
@@ -22,6 +22,8 @@ pub const FEED_DIRECTORY_NAME: &str = ".";
 
 /// How often the watcher checks whether its publisher has become the leader, or a standby.
 const TERM_POLL_INTERVAL: Duration = Duration::from_millis(200);
+/// How often it lists the directory between two polls, so that its history has each file that a leader imports.
+const LISTING_INTERVAL: Duration = Duration::from_secs(2);
 const OVERRIDE_FAULT_NAME: &str = "overridden";
 const MISSING_SETTINGS_FAULT: &str =
     "missing: the published settings apply until the file returns or `feeds accept feeds.toml` removes them";
@@ -139,7 +141,13 @@ impl FeedWatcher {
             // A slow server delays no file of the directory.
             self.poll_directory();
             self.download_feeds();
+            let mut listing_time = Instant::now();
             while start.elapsed() < interval && self.editor.get_term_start() == term_start {
+                if listing_time.elapsed() >= LISTING_INTERVAL {
+                    // The next poll reports an error.
+                    let _ = self.directory.list_files();
+                    listing_time = Instant::now();
+                }
                 std::thread::sleep(interval.saturating_sub(start.elapsed()).min(TERM_POLL_INTERVAL));
             }
         }
@@ -194,17 +202,25 @@ impl FeedWatcher {
             .editor
             .query_list(|sources| Ok((sources.catalog.clone(), sources.get_max_records(), sources.unix_seconds)))?;
         let listing = self.directory.list_files().map_err(create_directory_failure)?;
+        self.directory.history.retain_names(|name| {
+            name == SETTINGS_FILE_NAME
+                || listing.files.contains_key(name)
+                || catalog.feeds.contains_key(name)
+                || catalog.removed_feeds.contains_key(name)
+        });
         Ok(Snapshot { listing, listing_time: Instant::now(), catalog, max_records, unix_seconds })
     }
 
-    /// Returns the other publisher that has imported `name` last, if `file` is unchanged since this term began. For
-    /// a new name, that is the publisher of any feed.
+    /// Returns the other publisher that has imported `name` last, if `file` is unchanged since this term began and
+    /// is not known to follow that import. For a new name, that is the publisher of any feed.
     fn find_predecessor(&self, local: &LocalState, catalog: &Catalog, name: &str, file: &FeedFile) -> Option<u64> {
         local.initial_files.iter().flatten().find(|initial| *initial == file)?;
-        let settings_stamp =
-            Some(catalog.settings.stamp).filter(|stamp| name == SETTINGS_FILE_NAME && stamp.publisher_id.is_some());
+        let settings_stamp = Some(catalog.settings.stamp).filter(|_| name == SETTINGS_FILE_NAME);
         let feed_stamp = catalog.feeds.get(name).map(|feed| feed.stamp).or(catalog.removed_feeds.get(name).copied());
-        match settings_stamp.or(feed_stamp) {
+        if self.directory.history.follows_import(name, file, &settings_stamp.or(feed_stamp).unwrap_or_default()) {
+            return None;
+        }
+        match settings_stamp.filter(|stamp| stamp.publisher_id.is_some()).or(feed_stamp) {
             Some(stamp) => self.directory.get_other_publisher(&stamp),
             None => catalog.feeds.values().find_map(|feed| self.directory.get_other_publisher(&feed.stamp)),
         }
@@ -221,12 +237,14 @@ impl FeedWatcher {
         let (published, unix_seconds) = (&snapshot.catalog.settings, snapshot.unix_seconds);
         let (mut settings, mut fault) = (published.clone(), None);
         if is_accepted {
-            settings = PublishedSettings::default();
+            // The digest keeps a successor from taking its copy of removed settings for new ones.
+            let stamp = ImportStamp { file_digest: published.stamp.file_digest, ..ImportStamp::default() };
+            settings = PublishedSettings { text: String::new(), stamp };
         }
         if let Some((file, text)) = &snapshot.listing.settings {
             let text = normalize_settings(text, |name| snapshot.listing.files.contains_key(name))?;
             let predecessor_id = self.find_predecessor(local, &snapshot.catalog, SETTINGS_FILE_NAME, file);
-            let stamp = self.directory.create_stamp(file);
+            let stamp = self.directory.create_stamp(SETTINGS_FILE_NAME, file);
             match settings.stamp.find_outdated_cause(stamp, predecessor_id.is_some(), unix_seconds) {
                 Some(cause) if text != settings.text && !is_accepted => {
                     fault = Some(FeedRefusal::Outdated(cause).to_string());

@@ -21,6 +21,7 @@ mod feed_settings;
 mod feed_update;
 mod feed_watcher;
 mod file_access;
+mod file_history;
 mod freeze;
 mod guard;
 mod manual;

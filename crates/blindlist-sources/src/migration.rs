@@ -67,7 +67,10 @@ impl EarlierFeed {
             });
         FeedState {
             id: self.id,
-            stamp: ImportStamp { modification_time: self.modification_time.max(applied_time), publisher_id: None },
+            stamp: ImportStamp {
+                modification_time: self.modification_time.max(applied_time),
+                ..ImportStamp::default()
+            },
             content_digest: self.content_digest,
             entry_count: self.entry_count,
             applied: AppliedFile {
@@ -100,7 +103,7 @@ pub(crate) fn read_earlier_feeds(metadata: &Metadata) -> Result<Feeds, SourceErr
     };
     let feeds = feeds.into_iter().map(convert_feed).collect();
     let convert_removed_feed = |(name, history): (String, EarlierHistory)| {
-        (name, ImportStamp { modification_time: history.accepted_time, publisher_id: None })
+        (name, ImportStamp { modification_time: history.accepted_time, ..ImportStamp::default() })
     };
     Ok((feeds, histories.into_iter().map(convert_removed_feed).collect()))
 }

@@ -214,7 +214,7 @@ fn older_file_neither_relists_a_removed_entry_nor_removes_a_later_one() {
 }
 
 #[test]
-fn new_leader_imports_a_file_only_once_it_changes_and_a_restarted_one_at_once() {
+fn new_publisher_imports_a_file_only_once_it_changes_and_a_restarted_one_at_once() {
     for is_failover in [false, true] {
         let mut publisher = Publisher::new();
         for name in ["changed", "same", "removed", "missing"] {
@@ -248,6 +248,64 @@ fn new_leader_imports_a_file_only_once_it_changes_and_a_restarted_one_at_once() 
         publisher.expect_list(
             format_hosts("changed", 1..3) + &format_hosts("removed", 0..2) + &format_hosts("new", 0..2) + &kept,
         );
+    }
+}
+
+#[test]
+fn successor_imports_the_files_that_arrived_after_the_last_poll_of_the_leader() {
+    for has_standby_polled in [false, true] {
+        let mut publisher = Publisher::new();
+        publisher.write_file("feeds.toml", "[feed]\nthreat_type = \"phishing\"\n");
+        publisher.update_feed("feed", "a.example\nb.example\n");
+        publisher.poll_standby();
+        publisher.write_file("feeds.toml", "[feed]\nthreat_type = \"malware\"\n");
+        publisher.write_file("feed", "b.example\nc.example\n");
+        publisher.write_file("new", "d.example\n");
+        if has_standby_polled {
+            publisher.poll_standby();
+        }
+        publisher.elect_standby();
+        let expected = "url,threat_type\nb.example,malware\nc.example,malware\n";
+        publisher.expect_list(format!("{expected}d.example,other\n"));
+        assert_eq!(publisher.watcher.get_report().describe_faults().count(), 0);
+
+        // The former leader has restarted, and takes over again.
+        publisher.write_file("new", "e.example\n");
+        publisher.poll_standby();
+        publisher.watcher.poll_directory();
+        publisher.write_file("new", "f.example\n");
+        publisher.elect_standby();
+        publisher.expect_list(format!("{expected}f.example,other\n"));
+    }
+}
+
+#[test]
+fn successor_ignores_old_copies_with_new_modification_times() {
+    let mut publisher = Publisher::new();
+    publisher.poll_standby();
+    publisher.write_file("feeds.toml", "[lagging]\nthreat_type = \"malware\"\n");
+    let names = ["restored", "lagging", "removed"];
+    for name in names {
+        publisher.update_feed(name, format_hosts(name, 0..2));
+    }
+    publisher.poll_standby();
+    publisher.update_feed("restored", format_hosts("restored", 1..3));
+    publisher.poll_standby();
+    // The standby's host misses these changes.
+    publisher.update_feed("lagging", format_hosts("lagging", 2..4));
+    for name in ["removed", "feeds.toml"] {
+        fs::remove_file(publisher.get_directory().join(name)).unwrap();
+        publisher.accept_feed(name);
+    }
+    publisher.watcher.poll_directory();
+    publisher.write_file("feeds.toml", "[lagging]\nthreat_type = \"malware\"\n");
+    for (name, indices) in names.into_iter().zip([0..2, 1..3, 0..2]) {
+        publisher.write_file(name, format_hosts(name, indices));
+    }
+    publisher.elect_standby();
+    publisher.expect_list(format_hosts("restored", 1..3) + &format_hosts("lagging", 2..4));
+    for name in names.into_iter().chain(["feeds.toml"]) {
+        assert!(publisher.get_fault(name).starts_with("outdated"), "{name}: {}", publisher.get_fault(name));
     }
 }
 

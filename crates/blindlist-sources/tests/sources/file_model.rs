@@ -57,6 +57,10 @@ impl File {
         lines.join("\n") + if self.is_terminated { "\n" } else { "" }
     }
 
+    fn get_lines(&self) -> Self {
+        Self { day: 0, ..self.clone() }
+    }
+
     fn get_contents(&self) -> (Texts, Texts) {
         let is_covered = |text: &&String| self.entries.iter().any(|entry| covers_url(entry, text));
         (self.entries.iter().cloned().collect(), self.exceptions.iter().filter(is_covered).cloned().collect())
@@ -72,7 +76,14 @@ enum Operation {
     DeleteFile(usize),
     AdvanceClock,
     Restart,
+    /// A new publisher leads.
     FailOver,
+    PollStandby,
+    ElectStandby,
+    /// The leader and the standby poll, and the standby takes over after the feed has got the file.
+    DeliverDuringTakeover(usize, File),
+    /// Writes an earlier file of the feed with a new time, before the next poll.
+    RestoreCopy(usize, Index),
     Accept(usize),
     RollBackFeed(usize, Index),
     Update(String, bool),
@@ -95,14 +106,18 @@ fn generate_file(feed_index: usize) -> impl Strategy<Value = File> {
 
 fn generate_operation() -> impl Strategy<Value = Operation> {
     let url = || select(list_entries(0)[..7].to_vec());
-    let file = (0..2usize).prop_flat_map(|index| (Just(index), generate_file(index), prop::bool::weighted(0.8)));
+    let file = || (0..2usize).prop_flat_map(|index| (Just(index), generate_file(index), prop::bool::weighted(0.8)));
     prop_oneof![
-        10 => file.prop_map(|(index, file, is_polled)| Operation::Write(index, file, is_polled)),
+        10 => file().prop_map(|(index, file, is_polled)| Operation::Write(index, file, is_polled)),
         4 => (0..2usize, any::<Index>(), any::<bool>()).prop_map(|(feed, line, is_terminated)| Operation::Cut(feed, line, is_terminated)),
         1 => (0..2usize).prop_map(Operation::DeleteFile),
         10 => Just(Operation::AdvanceClock),
         1 => Just(Operation::Restart),
         3 => Just(Operation::FailOver),
+        4 => Just(Operation::PollStandby),
+        4 => Just(Operation::ElectStandby),
+        3 => file().prop_map(|(index, file, _)| Operation::DeliverDuringTakeover(index, file)),
+        3 => (0..2usize, any::<Index>()).prop_map(|(feed, file)| Operation::RestoreCopy(feed, file)),
         3 => (0..2usize).prop_map(Operation::Accept),
         1 => (0..2usize, any::<Index>()).prop_map(|(feed, version)| Operation::RollBackFeed(feed, version)),
         2 => (url(), any::<bool>()).prop_map(|(url, is_upsert)| Operation::Update(url, is_upsert)),
@@ -127,6 +142,7 @@ struct FeedModel {
     applied_day: u64,
     superseded_day: u64,
     importer: Option<u64>,
+    imported_lines: Option<File>,
     is_rolled_back: bool,
 }
 
@@ -138,6 +154,7 @@ impl FeedModel {
 
     fn record_file(&mut self, file: &File, clock: u64, publisher: u64) -> u64 {
         self.delayed.clear();
+        self.imported_lines = Some(file.get_lines());
         self.imported.take_if(|(contents, _)| *contents != file.get_contents());
         (self.exists, self.importer, self.latest_day) = (true, Some(publisher), self.latest_day.max(file.day));
         self.imported.get_or_insert((file.get_contents(), clock)).1
@@ -196,18 +213,58 @@ struct Model {
     allowlist: Texts,
     clock: u64,
     publisher: u64,
+    standby: u64,
+    /// For each publisher that has polled, the lines of each file that it has seen. `None` is the absence at first.
+    seen_lines: BTreeMap<u64, [Vec<Option<File>>; 2]>,
+    written_files: [Vec<File>; 2],
 }
 
 impl Model {
+    fn observe_files(&mut self, publisher: u64) {
+        for (index, seen) in self.seen_lines.entry(publisher).or_default().iter_mut().enumerate() {
+            match &self.files[index] {
+                Some((file, _)) => seen.push(Some(file.get_lines())),
+                None if seen.is_empty() || self.feeds[index].importer.is_none() => *seen = vec![None],
+                None => {}
+            }
+        }
+    }
+
     fn poll_files(&mut self) {
+        self.observe_files(self.publisher);
         let is_foreign = |feed: &FeedModel| feed.importer.is_some_and(|importer| importer != self.publisher);
         let predecessor = self.feeds.iter().find(|feed| feed.exists && is_foreign(feed)).and_then(|feed| feed.importer);
-        for (feed, file) in self.feeds.iter_mut().zip(&self.files) {
+        for ((feed, file), seen) in self.feeds.iter_mut().zip(&self.files).zip(&self.seen_lines[&self.publisher]) {
             if let Some((file, is_initial)) = file {
                 feed.importer = feed.importer.or(predecessor.filter(|_| *is_initial));
-                let is_inherited = *is_initial && is_foreign(feed);
+                let [published_index, file_index] = [&feed.imported_lines, &Some(file.get_lines())]
+                    .map(|lines| seen.iter().position(|known| known == lines));
+                let is_successor = published_index.is_some() && published_index < file_index;
+                let is_inherited = *is_initial && is_foreign(feed) && !is_successor;
                 feed.import_file(file, is_inherited, self.clock, self.publisher);
             }
+        }
+    }
+
+    fn start_term(&mut self, publisher: &mut Publisher, operation: &Operation) {
+        for (index, file) in self.files.iter_mut().enumerate() {
+            let Some((file, is_initial)) = file else { continue };
+            *is_initial = true;
+            if !matches!(operation, Operation::Restart) {
+                // Another host has the file with another inode.
+                publisher.write_dated_file(FEED_NAMES[index], file.format_text(index), file.day);
+            }
+        }
+        match operation {
+            Operation::FailOver => {
+                self.publisher = self.publisher.max(self.standby) + 1;
+                publisher.fail_over();
+            }
+            Operation::ElectStandby => {
+                std::mem::swap(&mut self.publisher, &mut self.standby);
+                publisher.elect_standby();
+            }
+            _ => publisher.restart_watcher(),
         }
     }
 
@@ -246,6 +303,7 @@ impl Model {
                 applied_day: latest_day,
                 superseded_day: latest_day,
                 importer,
+                imported_lines: feed.imported_lines.take(),
                 ..FeedModel::default()
             };
         }
@@ -263,17 +321,15 @@ impl Model {
             Operation::Write(index, mut file, is_polled) => {
                 file.day += day;
                 publisher.write_dated_file(FEED_NAMES[index], file.format_text(index), file.day);
+                self.written_files[index].push(file.clone());
                 self.files[index] = Some((file, false));
                 return is_polled;
             }
             Operation::Cut(index, line, is_terminated) => {
                 let Some((mut file, _)) = self.files[index].clone() else { return true };
                 file.entries.truncate(line.index(file.entries.len()) + 1);
-                return self.apply_operation(
-                    publisher,
-                    Operation::Write(index, File { is_terminated, day: 6, ..file }, true),
-                    history,
-                );
+                let file = File { is_terminated, day: 6, ..file };
+                return self.apply_operation(publisher, Operation::Write(index, file, true), history);
             }
             Operation::DeleteFile(index) => {
                 self.files[index] = None;
@@ -284,14 +340,24 @@ impl Model {
                 publisher.advance_clock(CLOCK_STEP);
                 self.poll_files();
             }
-            Operation::Restart | Operation::FailOver => {
-                self.files.iter_mut().flatten().for_each(|(_, is_initial)| *is_initial = true);
-                self.publisher += u64::from(matches!(operation, Operation::FailOver));
-                if matches!(operation, Operation::FailOver) {
-                    publisher.fail_over()
-                } else {
-                    publisher.restart_watcher()
+            Operation::Restart | Operation::FailOver | Operation::ElectStandby => {
+                self.start_term(publisher, &operation)
+            }
+            Operation::PollStandby => {
+                self.observe_files(self.standby);
+                publisher.poll_standby();
+                return false;
+            }
+            Operation::DeliverDuringTakeover(index, file) => {
+                publisher.watcher.poll_directory();
+                self.poll_files();
+                for step in [Operation::PollStandby, Operation::Write(index, file, false), Operation::ElectStandby] {
+                    self.apply_operation(publisher, step, history);
                 }
+            }
+            Operation::RestoreCopy(index, file) if !self.written_files[index].is_empty() => {
+                let file = File { day: 6, ..file.get(&self.written_files[index]).clone() };
+                return self.apply_operation(publisher, Operation::Write(index, file, false), history);
             }
             Operation::Accept(index) => self.accept_feed(publisher, index),
             Operation::RollBackFeed(index, version) if self.feeds[index].exists => {
@@ -300,7 +366,7 @@ impl Model {
                 (feed.entries, feed.exceptions) = (feeds[index].entries.clone(), feeds[index].exceptions.clone());
                 feed.is_rolled_back = true;
             }
-            Operation::RollBackFeed(..) => {}
+            Operation::RollBackFeed(..) | Operation::RestoreCopy(..) => {}
             Operation::Update(url, is_upsert) => {
                 let text = format!("op,url\n{},{url}\n", if is_upsert { "upsert" } else { "delete" });
                 publisher.publish_text(text, create_options(ManualMode::Update)).unwrap();
@@ -328,8 +394,9 @@ proptest! {
 
     #[test]
     fn list_equals_the_model_after_every_file_failover_and_command(operations in vec(generate_operation(), 1..60)) {
-        let (mut publisher, mut model, mut history) = (Publisher::with_capacity(100), Model::default(), Vec::new());
+        let (mut publisher, mut model, mut history) = (Publisher::with_capacity(100), Model { standby: 1, ..Model::default() }, Vec::new());
         publisher.watcher.poll_directory();
+        model.poll_files();
         for operation in operations {
             history.push((model.feeds.clone(), publisher.get_version()));
             if !model.apply_operation(&mut publisher, operation, &history) {

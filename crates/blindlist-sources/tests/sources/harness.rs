@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::fs;
 use std::ops::Range;
 use std::path::Path;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, UNIX_EPOCH};
 
@@ -27,8 +27,8 @@ pub struct Version {
     pub metadata: Metadata,
 }
 
-/// Also has the seconds by which its clock is ahead.
-pub struct MemoryWriter(pub Mutex<Version>, AtomicU64);
+/// Also has the seconds by which its clock is ahead, and whether it is a standby.
+pub struct MemoryWriter(pub Mutex<Version>, AtomicU64, AtomicBool);
 
 impl VersionWriter for MemoryWriter {
     fn write_version(&self, planner: Planner, dry_run: bool) -> Result<u64, Failure> {
@@ -45,6 +45,10 @@ impl VersionWriter for MemoryWriter {
     fn submit_query(&self, query: Query) {
         let version = self.0.lock().unwrap();
         query(&version.table, None, &version.metadata);
+    }
+
+    fn get_term_start(&self) -> Option<Duration> {
+        (!self.2.load(Ordering::Relaxed)).then_some(Duration::MAX)
     }
 
     fn read_unix_seconds(&self) -> u64 {
@@ -105,13 +109,21 @@ pub struct Publisher {
     pub editor: ListEditor,
     pub watcher: FeedWatcher,
     publisher_id: u64,
+    standby_id: u64,
     directory: TempDir,
+    /// Has the data directory of each publisher.
+    data_directory: TempDir,
     link_directory: TempDir,
 }
 
-fn create_watcher(path: &Path, publisher_id: u64, editor: &ListEditor) -> FeedWatcher {
+fn create_watcher(path: &Path, data_directory: &Path, publisher_id: u64, editor: &ListEditor) -> FeedWatcher {
+    let data_directory = data_directory.join(publisher_id.to_string());
+    fs::create_dir_all(&data_directory).unwrap();
     let options = ImportOptions::new(ImportMode::Replace, 1);
-    FeedWatcher::new(FeedDirectory::new(Some(path.into()), options, path, publisher_id, Duration::ZERO), editor.clone())
+    FeedWatcher::new(
+        FeedDirectory::new(Some(path.into()), options, &data_directory, publisher_id, Duration::ZERO),
+        editor.clone(),
+    )
 }
 
 impl Publisher {
@@ -122,12 +134,12 @@ impl Publisher {
     pub fn with_capacity(max_records: u64) -> Self {
         let table = Table::new(Geometry::new(max_records).unwrap(), Seed::default());
         let version = Version { number: 0, table, metadata: Metadata::default() };
-        let writer = Arc::new(MemoryWriter(Mutex::new(version), AtomicU64::default()));
+        let writer = Arc::new(MemoryWriter(Mutex::new(version), AtomicU64::default(), AtomicBool::default()));
         let (editor, write_versions) = ListEditor::new(writer.clone(), PopularHosts::default());
         std::thread::spawn(write_versions);
-        let [directory, link_directory] = [(); 2].map(|()| tempfile::tempdir().unwrap());
-        let watcher = create_watcher(directory.path(), 0, &editor);
-        Self { writer, editor, watcher, publisher_id: 0, directory, link_directory }
+        let [directory, data_directory, link_directory] = [(); 3].map(|()| tempfile::tempdir().unwrap());
+        let watcher = create_watcher(directory.path(), data_directory.path(), 0, &editor);
+        Self { writer, editor, watcher, publisher_id: 0, standby_id: 1, directory, data_directory, link_directory }
     }
 
     /// Starts from a first list with `contents`.
@@ -137,14 +149,30 @@ impl Publisher {
         publisher
     }
 
-    /// Replaces the watcher by one that has only the saved version.
+    /// Replaces the watcher by one that has only the saved version and its data directory.
     pub fn restart_watcher(&mut self) {
-        self.watcher = create_watcher(self.get_directory(), self.publisher_id, &self.editor);
+        self.watcher =
+            create_watcher(self.get_directory(), self.data_directory.path(), self.publisher_id, &self.editor);
     }
 
-    /// Replaces the watcher by that of another publisher, which has the same files, and polls.
+    /// Replaces the watcher by that of a new publisher, which has the same files, and polls.
     pub fn fail_over(&mut self) {
-        self.publisher_id += 1;
+        self.publisher_id = self.publisher_id.max(self.standby_id) + 1;
+        self.restart_watcher();
+        self.watcher.poll_directory();
+    }
+
+    /// Polls with a new process of the standby, which has the same files.
+    pub fn poll_standby(&self) {
+        self.writer.2.store(true, Ordering::Relaxed);
+        create_watcher(self.get_directory(), self.data_directory.path(), self.standby_id, &self.editor)
+            .poll_directory();
+        self.writer.2.store(false, Ordering::Relaxed);
+    }
+
+    /// Exchanges the leader and the standby, and polls.
+    pub fn elect_standby(&mut self) {
+        std::mem::swap(&mut self.publisher_id, &mut self.standby_id);
         self.restart_watcher();
         self.watcher.poll_directory();
     }
