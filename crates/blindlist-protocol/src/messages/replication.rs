@@ -70,6 +70,8 @@ pub struct ReplicaReport {
     pub incarnations: [u64; STORE_COUNT],
     /// The ballot with the highest epoch that the store has seen, or that of the publisher's own epoch.
     pub promise: Option<Delegated<Ballot>>,
+    /// The publishers in the sender's configuration.
+    pub publisher_count: u8,
     /// The highest epoch that the publisher's process has seen.
     pub known_epoch: u64,
     /// The process of each publisher whose `known_epoch` is at least that of the store's `promise`, or 0.
@@ -98,7 +100,7 @@ pub struct ReplicaReport {
 
 impl Message for ReplicaReport {
     const KIND: u8 = 64;
-    const MAX_SIZE: usize = 1092;
+    const MAX_SIZE: usize = 1093;
 }
 
 /// Sent in every tick once the sender's history has one, so that a node that has missed the restore follows it.
@@ -214,6 +216,7 @@ mod tests {
             recovery: Recovery::CaughtUp,
             incarnations: [u64::MAX; STORE_COUNT],
             promise: Some(Delegated::sign(ballot, &secret)),
+            publisher_count: u8::MAX,
             known_epoch: u64::MAX,
             endorsers: [u64::MAX; MAX_PUBLISHERS],
             has_leader: true,

@@ -30,7 +30,7 @@ impl ElectionTimer {
         let is_vacant = view.has_voter_quorums() && view.lacks_leader(known_epoch);
         self.observation.take_if(|(observed, _)| *observed != (known_epoch, is_vacant));
         let age = now - self.observation.get_or_insert(((known_epoch, is_vacant), now)).1;
-        let count = view.publisher_count as u32;
+        let count = u32::from(view.publisher_count);
         let rank = (self.index + count - get_publisher_index(known_epoch) % count) % count;
         is_vacant && age >= self.rank_delay * rank
             || has_write && (saved_epoch >= known_epoch || age >= self.rank_delay)

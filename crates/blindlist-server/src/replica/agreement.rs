@@ -73,6 +73,8 @@ pub(crate) struct Report {
     pub incarnations: [u64; STORE_COUNT],
     /// The process of each publisher that endorses a store's promise, or 0.
     pub endorsers: [u64; MAX_PUBLISHERS],
+    /// The publishers in the sender's configuration.
+    pub publisher_count: u8,
     /// The highest epoch that a publisher's process knows.
     pub known_epoch: u64,
     /// Whether a store hears the publisher of its promise, and that one works.
@@ -85,8 +87,8 @@ pub(crate) struct View {
     /// Indexed by operator and store index. A store's view includes its own report.
     pub stores: [[Option<Report>; STORE_COUNT]; 2],
     pub publishers: Vec<Report>,
-    /// The publishers of the deployment, whether they run or not.
-    pub publisher_count: usize,
+    /// The publishers in the receiver's configuration, whether they run or not.
+    pub publisher_count: u8,
     /// What the leaders report of the operator to which the receiving store does not belong.
     pub relayed: Vec<(Operator, VersionId, Progress)>,
 }
@@ -226,9 +228,8 @@ impl View {
     /// Its first proposal must then be the version of `state.staged`, if there is one.
     pub fn allows_proposals(&self, state: &State) -> bool {
         // A reported vote or receipt is true of any disk. That a store has given no other is true only of a voter.
-        let is_fenced = |store: &Report| {
-            store.recovery == Recovery::CaughtUp && store.state.promise == state.promise && state.covers(&store.state)
-        };
+        let is_fenced =
+            |store: &Report| self.is_voter(store) && store.state.promise == state.promise && state.covers(&store.state);
         let elects =
             |members: [&Report; STORE_QUORUM]| members.into_iter().all(is_fenced) && self.has_electors(members);
         Operator::BOTH.into_iter().all(|operator| self.find_joint_quorum(operator, elects).is_some())

@@ -397,7 +397,7 @@ impl Replica {
         let rejected = self.pipeline.rejected.filter(|_| ages.is_none() && sequence % 2 == 0);
         if let Some(report) = &mut report {
             (report.sequence, report.incarnations) = (sequence, self.peers.get_incarnations());
-            report.history_id = self.scope().id();
+            (report.history_id, report.publisher_count) = (self.scope().id(), self.peers.publisher_count);
             report.saved_key = self.history().get_id(report.saved).unwrap_or_default().get_key();
             report.snapshots = self.archive.coverage.get_snapshot_range();
             self.reported_staged = report.staged.as_ref().and_then(|ballot| ballot.get_unverified().version);

@@ -73,6 +73,51 @@ fn one_of_three_publishers_keeps_leading_but_is_not_elected() {
     cluster.publish_versions(1);
 }
 
+#[test]
+fn publisher_with_another_count_is_elected_only_once_the_stores_have_it() {
+    let mut cluster = start_with_standbys(3, 6);
+    let publishers = cluster.deployment.borrow().replication.publishers.clone();
+    let restart_stores = |cluster: &mut Cluster| {
+        for host in STORES {
+            cluster.restart_hosts(&[host]);
+            cluster.run_for(3 * SECOND);
+        }
+    };
+    cluster.crash_hosts(&PUBLISHERS);
+    cluster.deployment.borrow_mut().replication.publishers.truncate(2);
+    cluster.start_hosts(&PUBLISHERS[1..2]);
+    assert!(!cluster.run_until(30 * SECOND, |cluster| get_epoch(cluster, PUBLISHERS[1]).is_some()));
+    restart_stores(&mut cluster);
+    cluster.publish_from(PUBLISHERS[1], create_upserts(0..5, "two publishers"));
+
+    // The leader stays while the stores change, and the added publisher then elects its next process.
+    cluster.deployment.borrow_mut().replication.publishers = publishers;
+    restart_stores(&mut cluster);
+    cluster.publish_from(PUBLISHERS[1], create_upserts(0..5, "mixed counts"));
+    cluster.restart_hosts(&PUBLISHERS[1..2]);
+    cluster.start_hosts(&PUBLISHERS[2..]);
+    cluster.publish_from(PUBLISHERS[1], create_upserts(0..5, "three publishers"));
+    cluster.check_history(&STORES);
+}
+
+#[test]
+fn standby_reports_a_lag_until_it_has_caught_up_and_not_during_ordinary_versions() {
+    let (mut cluster, standby) = (start_with_standbys(2, 7), PUBLISHERS[1]);
+    let get_status = |cluster: &Cluster| cluster.get_publisher_status(standby).unwrap();
+    cluster.run_for(SECOND);
+    cluster.submit_changes(PUBLISHER, create_upserts(0..500, "second"));
+    assert!(!cluster.run_until(40 * SECOND, |cluster| get_status(cluster).is_lagging));
+    cluster.wait_for_outcome(PUBLISHER).unwrap();
+
+    cluster.crash_hosts(&[standby]);
+    let number = cluster.publish(create_upserts(0..1500, "third")).version;
+    cluster.start_hosts(&[standby]);
+    cluster.wait_until("the standby follows", |cluster| get_status(cluster).is_following);
+    assert!(get_status(&cluster).is_lagging && get_status(&cluster).saved_version < Some(number));
+    cluster.wait_until("the standby has caught up", |cluster| !get_status(cluster).is_lagging);
+    assert!(get_status(&cluster).saved_version >= Some(number));
+}
+
 /// The restarted store stays down for longer than any election timeout, and a new leader could not recover it.
 #[test]
 fn one_dead_store_and_one_restart_stop_no_version_beside_standbys() {

@@ -22,6 +22,7 @@ pub struct Probe {
     schedule: Schedule,
     role: Role,
     history_id: Digest,
+    publisher_count: u8,
     lanes: Vec<LaneSender>,
     /// A frame that is sent in every tick.
     pub frame: Option<(u8, Vec<u8>)>,
@@ -59,7 +60,8 @@ impl Node for Probe {
                 }
                 self.frame.iter().for_each(|(kind, body)| assert!(writer.push_bytes(*kind, body)));
                 if let Some(report) = self.report.clone() {
-                    ReplicaReport { sequence, history_id: self.history_id, ..report }.write_frame(writer);
+                    let (history_id, publisher_count) = (self.history_id, self.publisher_count);
+                    ReplicaReport { sequence, history_id, publisher_count, ..report }.write_frame(writer);
                 }
                 for name in &self.requested_objects {
                     Download::new(encode(name), 1 << 26).write_request(writer, peer_index, 100);
@@ -99,6 +101,7 @@ impl Cluster {
             |peer: NodeId| PeerConfig { id: peer.into(), address: get_address(peer), shape, interval: INTERVAL };
         let peers: Vec<_> = deployment.secrets.keys().copied().filter(is_peer).map(create_peer).collect();
         let (secret, trust) = (deployment.secrets[&node].clone(), Arc::new(self.trust.clone()));
+        let publisher_count = deployment.replication.publishers.len() as u8;
         let host = self.world.add_host(&[get_address(node)], move |context| {
             let (identity, prologue) = (secret.create_identity(), trust.get_prologue());
             Ok(Probe {
@@ -106,6 +109,7 @@ impl Cluster {
                 schedule: Schedule::new(context.now.time, INTERVAL),
                 role: node.role,
                 history_id: trust.deployment_id(),
+                publisher_count,
                 lanes: peers.iter().map(|_| LaneSender::new()).collect(),
                 frame: None,
                 report: None,

@@ -141,7 +141,7 @@ impl ManagedNode for Publisher {
         let requirements = [
             (!status.is_disk_stalled, NotReadyCause::DiskStalled),
             (status.is_leader || status.is_following, NotReadyCause::NotLeader),
-            (status.saved_version.is_some(), NotReadyCause::CatchingUp),
+            (status.saved_version.is_some() && (status.is_leader || !status.is_lagging), NotReadyCause::CatchingUp),
             (!status.is_filter_directory_unusable, NotReadyCause::FilterDirectoryUnusable),
         ];
         check_requirements(status.saved_version, &requirements)

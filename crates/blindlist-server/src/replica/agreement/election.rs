@@ -11,6 +11,10 @@
 //!
 //! So no later epoch had a leader when the confirmation began, and no earlier report can elect one. Timeouts only
 //! choose who draws the next epoch.
+//!
+//! Rules 2 and 4 need the same `publisher_count`, which each node configures and reports. A publisher counts only the
+//! voters with its own, and a store confirms only a leader with its own. If a deposed leader and its successor differ in
+//! it, a store of their quorums has changed to the successor's, and the restarted store would have had to change back.
 
 use blindlist_protocol::messages::replication::Recovery;
 use blindlist_protocol::{Operator, STORE_QUORUM};
@@ -18,16 +22,21 @@ use blindlist_protocol::{Operator, STORE_QUORUM};
 use super::{Report, View};
 
 /// Returns how many of `publisher_count` publishers elect a leader. Either of two can, and then both must confirm it.
-fn count_electors(publisher_count: usize) -> usize {
-    publisher_count.div_ceil(2)
+fn count_electors(publisher_count: u8) -> usize {
+    publisher_count.div_ceil(2).into()
 }
 
 /// Returns how many of `publisher_count` publishers confirm a leader.
-pub(super) fn count_confirmers(publisher_count: usize) -> usize {
-    publisher_count + 1 - count_electors(publisher_count)
+pub(super) fn count_confirmers(publisher_count: u8) -> usize {
+    usize::from(publisher_count) + 1 - count_electors(publisher_count)
 }
 
 impl View {
+    /// Returns whether `store` may vote, and has the `publisher_count` of the receiving publisher.
+    pub(super) fn is_voter(&self, store: &Report) -> bool {
+        store.recovery == Recovery::CaughtUp && store.publisher_count == self.publisher_count
+    }
+
     /// Returns whether the stores of a quorum name enough identical publisher processes as endorsers.
     pub(super) fn has_electors(&self, [first, second]: [&Report; STORE_QUORUM]) -> bool {
         let endorsers = first.endorsers.iter().zip(second.endorsers);
@@ -39,13 +48,14 @@ impl View {
     pub(super) fn confirms_leader(&self, leader: &Report) -> bool {
         let is_confirmer =
             |report: &&Report| report.recovery != Recovery::Incomplete && report.known_epoch <= leader.state.promise;
-        self.publishers.iter().filter(is_confirmer).count() >= count_confirmers(self.publisher_count)
+        leader.publisher_count == self.publisher_count
+            && self.publishers.iter().filter(is_confirmer).count() >= count_confirmers(self.publisher_count)
     }
 
     /// Returns whether each operator has a quorum of voters. A new epoch could not lead otherwise, and would only
     /// depose the leader that restarted stores recover from.
     pub fn has_voter_quorums(&self) -> bool {
-        self.has_both_quorums(|store| store.recovery == Recovery::CaughtUp)
+        self.has_both_quorums(|store| self.is_voter(store))
     }
 
     /// Returns whether a quorum of some operator hears no working publisher with `known_epoch` or a higher one.

@@ -2,7 +2,7 @@
 //!
 //! Publisher 0 leads epoch 1, and may never learn that publisher 1 has drawn epoch 2. Store 0 of operator A restarts
 //! from an old disk, and any one publisher restarts and forgets everything. Operator B is malicious, and reports whatever
-//! lets a node proceed. A receiver keeps a report for any time, which covers loss, delay, partitions and crashes.
+//! lets a node proceed. The candidate, or store 0 after its restart, may have another `publisher_count`. A receiver keeps a report for any time, which covers loss, delay, partitions and crashes.
 //!
 //! A node learns of epoch 2 only at the last moment at which that enables a step, because knowing it earlier only
 //! disables others. A node that has a quorum of reports acts at once, and other pairs are discarded. Runs in which the
@@ -34,11 +34,16 @@ enum Defect {
     AnyStoreSynchronizes,
     /// A standby confirms a leader although it knows a higher epoch.
     IgnoresKnownEpoch,
+    /// A node takes its own `publisher_count` for that of its peers.
+    IgnoresPublisherCount,
 }
 
 #[derive(Clone, Copy)]
 struct Election {
     publisher_count: usize,
+    /// The `publisher_count` of the candidate, and that of store 0 after its restart.
+    candidate_count: u8,
+    restarted_store_count: u8,
     defect: Option<Defect>,
 }
 
@@ -115,14 +120,34 @@ impl System {
 }
 
 impl Election {
-    /// Returns the view with `stores` of operator A, in which B agrees to `epoch`.
-    fn create_view(&self, stores: [Option<Report>; STORE_COUNT], epoch: u64) -> View {
-        let false_report = Report { endorsers: [1; MAX_PUBLISHERS], ..create_promise(epoch) };
-        View {
-            stores: [stores, [Some(false_report); STORE_COUNT]],
-            publisher_count: self.publisher_count,
-            ..View::default()
+    fn new(publisher_count: u8, defect: Option<Defect>) -> Self {
+        Self {
+            publisher_count: publisher_count.into(),
+            candidate_count: publisher_count,
+            restarted_store_count: publisher_count,
+            defect,
         }
+    }
+
+    fn get_publisher_count(&self, publisher: usize) -> u8 {
+        if publisher == CANDIDATE { self.candidate_count } else { self.publisher_count as u8 }
+    }
+
+    /// Returns `report` of a sender with `sender_count` publishers, as a node with `receiver_count` reads it.
+    fn add_count(&self, report: Report, sender_count: u8, receiver_count: u8) -> Report {
+        let is_ignored = self.defect == Some(Defect::IgnoresPublisherCount);
+        Report { publisher_count: if is_ignored { receiver_count } else { sender_count }, ..report }
+    }
+
+    /// Returns the view of a node with `publisher_count` that has `stores` of operator A. B agrees to `epoch` and the count.
+    fn create_view(&self, stores: [Option<Report>; STORE_COUNT], epoch: u64, publisher_count: u8) -> View {
+        let false_report = Report { endorsers: [1; MAX_PUBLISHERS], publisher_count, ..create_promise(epoch) };
+        let stores = std::array::from_fn(|index| {
+            let is_restarted = index == 0 && stores[0]?.incarnations[0] == 1;
+            let store_count = if is_restarted { self.restarted_store_count } else { self.publisher_count as u8 };
+            Some(self.add_count(stores[index]?, store_count, publisher_count))
+        });
+        View { stores: [stores, [Some(false_report); STORE_COUNT]], publisher_count, ..View::default() }
     }
 
     /// The store promises epoch 2, and has heard every endorsement that could have reached it.
@@ -148,9 +173,9 @@ impl Election {
 
     fn propose_version(&self, system: &mut System, epoch: u64) -> Option<()> {
         let (publisher, state) = (epoch as usize - 1, create_promise(epoch).state);
-        let mut view = self.create_view(system.answers, epoch);
+        let mut view = self.create_view(system.answers, epoch, self.get_publisher_count(publisher));
         if self.defect == Some(Defect::NoElectors) {
-            view.publisher_count = 0;
+            view.stores.iter_mut().flatten().flatten().for_each(|store| store.endorsers = [1; MAX_PUBLISHERS]);
         }
         (epoch == 1 || view.allows_proposals(&state)).then_some(())?;
         let version = VersionId { number: 1, digest: ByteArray([epoch as u8; 32]) };
@@ -170,7 +195,7 @@ impl Election {
         system.stores[index].has_dropped_publisher = true;
         system.synchronization[index] = Some(Report { recovery, incarnations, ..Report::default() });
         system.learn_epoch(publisher, state.promise);
-        if self.create_view(system.synchronization, 1).has_voter_quorums() {
+        if self.create_view(system.synchronization, 1, self.get_publisher_count(publisher)).has_voter_quorums() {
             (system.publishers[publisher].recovery, system.synchronization) = (Recovery::Unconfirmed, [None; 3]);
         }
         (recovery == Recovery::CaughtUp && count_reports(&system.synchronization) < STORE_QUORUM).then_some(())
@@ -179,10 +204,15 @@ impl Election {
     fn recover_store(&self, system: &mut System) -> Option<()> {
         let mut stores = system.covered_peers.map(|is_covered| is_covered.then_some(create_promise(0)));
         stores[0] = Some(system.stores[0].report);
-        let mut view = self.create_view(stores, 1);
-        view.publishers.extend(system.heard_publishers.iter().flatten());
+        let mut view = self.create_view(stores, 1, self.restarted_store_count);
+        view.publishers.extend(system.heard_publishers.iter().enumerate().filter_map(|(publisher, report)| {
+            Some(self.add_count((*report)?, self.get_publisher_count(publisher), self.restarted_store_count))
+        }));
         match self.defect {
-            Some(Defect::LeaderSuffices) => view.publisher_count = 1,
+            Some(Defect::LeaderSuffices) => {
+                view.publisher_count = 1;
+                view.publishers.iter_mut().for_each(|report| report.publisher_count = 1);
+            }
             Some(Defect::IgnoresKnownEpoch) => view.publishers.iter_mut().for_each(|report| report.known_epoch = 0),
             _ => {}
         }
@@ -297,7 +327,7 @@ impl Model for Election {
             Action::HearPublisher { publisher } => {
                 system.heard_publishers[publisher] = Some(system.publishers[publisher]);
                 system.stores[0].has_dropped_publisher |= system.is_restarted(publisher);
-                if count_reports(&system.heard_publishers) == count_confirmers(self.publisher_count) {
+                if count_reports(&system.heard_publishers) == count_confirmers(self.restarted_store_count) {
                     self.recover_store(&mut system)?;
                 }
             }
@@ -343,10 +373,27 @@ impl Model for Election {
 
 #[test]
 fn takeover_keeps_agreement_through_a_disk_loss_and_a_publisher_restart() {
-    for publisher_count in 2..=MAX_COUNT {
-        let checker = Election { publisher_count, defect: None }.checker().threads(2).spawn_dfs().join();
+    for publisher_count in 2..=MAX_COUNT as u8 {
+        let checker = Election::new(publisher_count, None).checker().threads(2).spawn_dfs().join();
         println!("publisher_count={publisher_count}: {} distinct states", checker.unique_state_count());
         checker.assert_properties();
+    }
+}
+
+#[test]
+fn mixed_publisher_counts_lose_a_version_only_if_they_are_ignored() {
+    for (publisher_count, candidate_count, restarted_store_count) in [(3, 2, 3), (3, 3, 1), (2, 2, 1)] {
+        for defect in [None, Some(Defect::IgnoresPublisherCount)] {
+            let checker = Election { publisher_count, candidate_count, restarted_store_count, defect }.checker();
+            let path = checker.finish_when(HasDiscoveries::AnyFailures).threads(2).spawn_dfs().join().discovery(SAFETY);
+            let counts = (publisher_count, candidate_count, restarted_store_count);
+            assert_eq!(
+                path.is_some(),
+                defect.is_some(),
+                "counts={counts:?}: {:?}",
+                path.map(|path| path.into_actions())
+            );
+        }
     }
 }
 
@@ -361,7 +408,7 @@ fn stale_leader_recovers_no_store() {
     let recovery_length = actions.len();
     actions.extend([Propose, Stage { index: 0, epoch: 1 }, Stage { index: 2, epoch: 1 }]);
     let run_actions = |defect, length| {
-        let model = Election { publisher_count: 3, defect };
+        let model = Election::new(3, defect);
         actions[..length]
             .iter()
             .try_fold(model.init_states().remove(0), |system, &action| model.next_state(&system, action))
@@ -377,7 +424,7 @@ fn each_removed_rule_loses_a_version() {
     for defect in
         [LeaderSuffices, NoElectors, AnyProcessElects, NoSynchronization, AnyStoreSynchronizes, IgnoresKnownEpoch]
     {
-        let checker = Election { publisher_count: 3, defect: Some(defect) }.checker();
+        let checker = Election::new(3, Some(defect)).checker();
         let path = checker.finish_when(HasDiscoveries::AnyFailures).spawn_dfs().join().discovery(SAFETY);
         let path = path.unwrap_or_else(|| panic!("the model has no counterexample for {defect:?}"));
         println!("{defect:?}: {:?}", path.into_actions());
