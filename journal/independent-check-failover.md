@@ -16,10 +16,10 @@ ELE1 and ELE2 found three of three faults that were planted in a clean record. T
 | Severity | Find | Cause | State |
 |---|---|---|---|
 | Medium | With old disks everywhere but on a standby, the stores recovered its versions, yet every check and publication was refused. | The old leader was in conflict with its prefilter directory, and a conflict stops downloads. | Fixed: [scenario](../scenarios/publisher/leader_recovers_versions_of_standby.py) |
-| Medium | A feed file that reaches all hosts after the leader's last poll is `outdated` after a takeover, and stays unlisted until it changes again. `allow` on a standby's host caused that. So would a restart, or one operator that drops the leader's datagrams. | A successor cannot tell that file from an old copy. | Open; `feeds status` and the runbook name it |
+| Medium | A feed file that reaches all hosts after the leader's last poll is `outdated` after a takeover, and stays unlisted until it changes again. `allow` on a standby's host caused that. So would a restart, or one operator that drops the leader's datagrams. | A successor cannot tell that file from an old copy. | Fixed: [the order of a host's files](publisher-election.md#files-that-precede-a-term) |
 | Low | During a conflict, `publish` said only "the publisher has discarded the request". | The editor dropped the edits of a request that was refused before its planner ran. | Fixed: the same scenario |
 | Low | A node that was paused during `resize --dir` never adopted the profiles. A store then stayed ready at an old version. | Only running nodes got the signal. | Fixed: `node_that_is_paused_during_a_change_of_the_link_profile_follows_it_after_resuming` |
-| Low | A standby is ready while it lags, although it cannot take over then. | Readiness needs a leader and any version. | Open |
+| Low | A standby is ready while it lags, although it cannot take over then. | Readiness needs a leader and any version. | Fixed: it is `catching_up` until it has caught up, and after 30 s of lag |
 | Low | During a move, checks took 38.4 s on a connection whose `hello` said 30 s. | The timeout includes the move. | Documented |
 | Low | After the revocation of the leader's key, a standby signs the same list within seconds, so checks are not refused as the manual said. | The election | Documented |
 

@@ -38,7 +38,28 @@ for a write. The first version let it take over whenever the stores reported no 
 silent for a tick after each new epoch. A write now waits for the new leader's first version, or 5 s.
 
 **Feeds.** A standby runs for months, so "changed since the process started" would admit any old copy that arrived meanwhile. The watcher now compares each file's
-change time with the start of the term. The cost: a file that was delivered shortly before the failover, and not yet imported, stays `outdated` until its next change.
+change time with the start of the term.
+
+## Files that precede a term
+
+That comparison alone lost a file that was delivered after the leader's last poll: it stayed `outdated` until its next change.
+
+| Option | Result |
+|---|---|
+| Admit a file that changed after the last import | Admits an old copy with a new time (`elected_standby_ignores_old_copy`), and compares the clocks of two hosts |
+| Admit what this process saw change | A rolling restart elects a new process |
+| Replicate the time of each poll | A version for each poll, and still two clocks |
+| Compare parsed entries | Each standby parses every file, and other settings make an old copy look new |
+| **Keep the order in which the host got each file's bytes** | Built. The import's stamp has 17 more bytes, and each publisher hashes each changed file |
+
+A host that had the imported bytes, and then others for the first time, has seen what the leader would have applied. The rule refuses when in doubt: the host was down while two files arrived, two arrived within 2 s,
+the hosts get different bytes, or the delivery is a revert. It cannot detect an old copy that the host never had and that replaces the current file with a new time; a leader applies that too.
+
+## Mixed counts
+
+A publisher with `publisher_count = 2` was elected alone by stores with 3, which accept the other two as confirmers. Reports now carry the count, and both rules need it equal.
+The maximum of the counts is not enough: stores with 3 elect a publisher with 1, which then confirms itself to a store that restarts with 1. Equality holds for one change in any order.
+A leader that stays deposed and cut off through a change and its reversal is not covered, since no node that the restarted store hears has ever seen the other count.
 
 ## The model
 
@@ -81,4 +102,5 @@ version still waits for it, because P3 may rest on the publisher's copy. A stall
 | `standby_with_an_empty_disk_…`, the harness of `scenarios/publisher` | Stop the standby that `cluster up` now starts. `elected_standby_ignores_old_copy` has a running one |
 | The other harnesses that use `fleet`, and `lookup_path` | Ask for one publisher, the topology that they had |
 | The simulator | Runs every publisher, and submits to the leaders. `SecondPublisher` is now `Takeover`; half of its draws are faults of the leader or cuts between the operators |
+| `new_leader_imports_a_file_only_once_it_changes_…` | Renamed to `new_publisher_…`: it has an empty data directory. Each publisher of that harness now has its own |
 | The alert `PublisherChanged`, and the exemptions for stopped standbys | Deleted with their test. A stopped standby is `ProcessDown`, and `NoLeader` is new |
