@@ -39,6 +39,17 @@ pub(super) struct Need {
 }
 
 impl Need {
+    /// Returns whether the links serve no version that would show that a source has stopped copying.
+    fn is_outage_poll(&self) -> bool {
+        self.has_links && self.served_number.is_none() && self.filter.is_some()
+    }
+
+    /// Returns whether further sources must be asked after one has led to `filter`.
+    pub fn may_be_behind(&self, filter: &VersionedFilter) -> bool {
+        let is_kept = self.filter.as_ref().is_some_and(|kept| kept.version.id() == filter.version.id());
+        self.is_outage_poll() || !self.has_links && is_kept
+    }
+
     pub fn is_served(&self, filter: &VersionedFilter) -> bool {
         self.served_number == Some(filter.get_number())
             && self.served_id.is_none_or(|id| id.number < filter.get_number() || id == filter.version.id())
@@ -141,7 +152,8 @@ impl CatchUp {
             !need.has_links && filter.get_number() > pointer.version.number && !is_number_binding(download, filter)
         };
         // An old pointer must not undo the steps at another source.
-        let mut reached = self.newest.iter().filter(|_| self.is_pointer_old && !need.has_links).chain(&need.filter);
+        let keeps_newest = self.is_pointer_old && !need.has_links || need.is_outage_poll();
+        let mut reached = self.newest.iter().filter(|_| keeps_newest).chain(&need.filter);
         if let Some(filter) = reached.find(|filter| filter.get_number() > target && !is_lost(filter)) {
             return Ok(Some(StepPlan::Keep(filter.clone())));
         }

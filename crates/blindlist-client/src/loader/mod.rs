@@ -14,7 +14,7 @@
 //! | A change of network | Cancels the download, forgets its connections, backoff and unapplied deltas, and continues |
 //! | A pointer that is more than eight versions behind the operators or, without them, an hour old | Advances only to a multiple of 256, so that a mirror cannot leave one device at a version of its own, and tries the next source |
 //! | Without links, a source has nothing newer | Tries the next source. If all pointers are old, the update fails and is retried |
-//! | One operator is silent, or no version is served and the prefilter is older than the freshness bound | Follows the pointer, every quarter to three quarters of that bound |
+//! | One operator is silent, or no version is served and the prefilter is older than the freshness bound | Follows the newest pointer of all sources, every quarter to three quarters of that bound |
 //! | Failed downloads have wasted over 128 MiB, less 1 KiB a second, since the prefilter was last current | After the next start or change of network, requests nothing until the excess has drained, or for a day |
 //! | An operator lists no version, or a stream's frontend has unknown endpoints | Fetches the published directories |
 
@@ -370,8 +370,8 @@ impl FilterLoader {
 
     /// Runs one step at the first source that can serve it. The error is that of the first source that was asked.
     ///
-    /// A source with an old pointer, or without links one with nothing newer, completes the catch-up only if no later one has
-    /// a newer prefilter.
+    /// A source with an old pointer, without links one with nothing newer, and in an outage every source, completes the
+    /// catch-up only if no later one has a newer prefilter.
     fn try_sources(
         &mut self,
         shared: &Shared,
@@ -384,7 +384,6 @@ impl FilterLoader {
         }
         let is_interrupted = Arc::clone(&self.is_interrupted);
         let (mut old_filters, mut are_all_old, mut min_age_seconds) = (Vec::new(), true, u64::MAX);
-        let kept_id = need.filter.as_ref().filter(|_| !need.has_links).map(|filter| filter.version.id());
         let is_cancelled = || shared.is_stopped() || has_left_network(shared, &is_interrupted);
         let (round_start, mut errors) = (read_clock(), BTreeMap::new());
         // A source returns to the queue, with its pointer, when a file has failed and another route may remain.
@@ -425,9 +424,7 @@ impl FilterLoader {
                 self.retry_interval = MIN_RETRY_INTERVAL;
             }
             let error = match result {
-                Ok(StepOutcome::Complete(filter))
-                    if self.catch_up.is_pointer_old || kept_id == Some(filter.version.id()) =>
-                {
+                Ok(StepOutcome::Complete(filter)) if self.catch_up.is_pointer_old || need.may_be_behind(&filter) => {
                     are_all_old &= self.catch_up.is_pointer_old;
                     min_age_seconds = min_age_seconds.min(age_seconds);
                     old_filters.push(filter);

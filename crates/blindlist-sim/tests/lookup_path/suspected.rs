@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use blindlist_client::{CallerId, Refusal};
 use blindlist_protocol::{Operator, Profile, Role};
-use blindlist_runtime::Time;
 use blindlist_runtime::simulation::Crash;
+use blindlist_runtime::{Disk, Time};
 
 use crate::cluster::{Cluster, HOSTS_PER_VERSION, SECOND, SLOT_KINDS, create_fleet_spec, create_spec};
 use crate::mirror::{TestMirror, write_version};
@@ -134,9 +134,11 @@ fn later_callers_take_turns_but_make_no_accepted_check_time_out() {
 }
 
 /// Returns the mirror's requests in each second of an outage of operator A's frontends, with a version every five minutes.
-fn follow_mirror_in_outage(seed: u64, check_count: u64) -> Vec<usize> {
+///
+/// Of the mirrors `hosts`, the one named `stale` keeps serving the pointer of the version `last_stale_number`.
+fn follow_mirror_in_outage(seed: u64, check_count: u64, hosts: &[&str], last_stale_number: usize) -> Vec<usize> {
     let (mut cluster, mirror) = (start_fleet(1, seed), Arc::<TestMirror>::default());
-    let (mut loader, mut writer) = (mirror.create_loader(&["a"], seed), mirror.create_writer(&cluster.deployment));
+    let (mut loader, mut writer) = (mirror.create_loader(hosts, seed), mirror.create_writer(&cluster.deployment));
     let (host, checker) = cluster.clients[0].clone();
     write_version(&mut writer, &cluster.history.borrow().versions[0]);
     let (mut wake_time, mut request_counts) = (Time(0), Vec::new());
@@ -147,6 +149,14 @@ fn follow_mirror_in_outage(seed: u64, check_count: u64) -> Vec<usize> {
             frontends.into_iter().for_each(|host| cluster.world.crash_host(host, Crash::Kill));
         }
         if second % 300 == 59 {
+            if cluster.history.borrow().versions.len() == last_stale_number {
+                let pointer = mirror.disk.read_file("filter.pointer").unwrap();
+                mirror.set_fault(move |request, response| {
+                    if request.url == "https://stale.test/filter.pointer" {
+                        response.contents.clone_from(&pointer);
+                    }
+                });
+            }
             cluster.history.borrow_mut().issue_time = cluster.world.read_clock(host).unix_seconds;
             cluster.publish_version();
             write_version(&mut writer, cluster.history.borrow().versions.last().unwrap());
@@ -167,16 +177,26 @@ fn follow_mirror_in_outage(seed: u64, check_count: u64) -> Vec<usize> {
         }
         request_counts.push(mirror.count_requests("filter.pointer"));
     }
-    assert!(request_counts.last() <= Some(&11) && mirror.count_requests("snapshot") == 0, "{request_counts:?}");
+    assert!(
+        request_counts.last() <= Some(&(11 * hosts.len())) && mirror.count_requests("snapshot") == 0,
+        "{request_counts:?}"
+    );
     request_counts
 }
 
 #[test]
 fn entry_that_is_saved_while_one_operators_frontends_are_away_is_suspected_within_the_freshness_bound() {
-    (35..38).for_each(|seed| drop(follow_mirror_in_outage(seed, 0)));
+    (35..38).for_each(|seed| drop(follow_mirror_in_outage(seed, 0, &["a"], 0)));
+}
+
+#[test]
+fn stale_mirror_delays_no_entry_while_one_operators_frontends_are_away() {
+    follow_mirror_in_outage(40, 0, &["stale", "a"], 2);
+    follow_mirror_in_outage(41, 0, &["a", "stale"], 1);
 }
 
 #[test]
 fn checks_move_no_request_to_the_mirror_while_one_operators_frontends_are_away() {
-    assert_eq!(follow_mirror_in_outage(38, 1), follow_mirror_in_outage(38, 3));
+    let [few, many] = [1, 3].map(|check_count| follow_mirror_in_outage(38, check_count, &["stale", "a"], 2));
+    assert_eq!(few, many);
 }
