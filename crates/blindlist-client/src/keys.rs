@@ -80,6 +80,12 @@ impl KeyTracker {
         self.fetchers.iter().any(|fetcher| fetcher.get_name().is_some())
     }
 
+    /// Returns whether a statement of the publisher is being fetched.
+    pub fn is_fetching_publisher_statement(&self) -> bool {
+        let mut names = self.fetchers.iter().filter_map(Fetcher::get_name);
+        names.any(|name| matches!(name, ObjectName::KeyStatement(Party::Publisher, _)))
+    }
+
     /// Returns whether the sessions accept no key that the client knows to be revoked, so that they may carry lookups.
     pub fn has_current_links(&self) -> bool {
         Operator::BOTH.into_iter().all(|operator| self.has_current_link(operator))

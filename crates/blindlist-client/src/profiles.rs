@@ -4,7 +4,7 @@
 //! that outlasts the links, so an operator that shows one client other profiles cannot recognize the device by them.
 
 use blindlist_protocol::messages::{Fetcher, Message, ObjectName};
-use blindlist_protocol::{LinkProfile, LinkProfiles, Operator, ProfileListing, Signed, Trust, decode};
+use blindlist_protocol::{LinkProfile, LinkProfiles, Operator, Party, ProfileListing, Signed, Trust, decode};
 use blindlist_runtime::Random;
 
 use crate::operator_link::OperatorLink;
@@ -14,6 +14,10 @@ use crate::operator_link::OperatorLink;
 pub(crate) struct ProfileTracker {
     /// The newest that the links have fetched.
     profiles: Option<LinkProfiles>,
+    /// The serial of the publisher's key statement under which `profiles` were verified.
+    key_serial: u16,
+    /// Whether an operator announces a later statement, which may retire the signer of `profiles`.
+    is_statement_pending: bool,
     /// By operator and group member, the last listing. Members differ while an operator reloads them.
     listings: [[ProfileListing; 2]; 2],
     /// Indexed by the operator that is asked, so that neither can delay a download from the other.
@@ -30,6 +34,15 @@ impl ProfileTracker {
     /// Returns the listing of each operator.
     pub fn get_listings(&self) -> [ProfileListing; 2] {
         self.listings.map(|[first, second]| first.max(second))
+    }
+
+    /// Discards profiles that were verified under another statement of the publisher than that of `trust`.
+    ///
+    /// No profile is drawn while a later statement `is_pending`. Listings name only serials, so one operator with a retired
+    /// root could otherwise deliver other values before the other operator has delivered the retirement.
+    pub fn apply_key_statement(&mut self, trust: &Trust, is_pending: bool) {
+        self.profiles.take_if(|_| self.key_serial != trust.get_key_serial(Party::Publisher));
+        self.is_statement_pending = is_pending;
     }
 
     /// Fetches the profiles from each operator that offers newer ones if `is_needed`, and otherwise nothing.
@@ -55,11 +68,11 @@ impl ProfileTracker {
             (name == ObjectName::LinkProfiles(profiles.serial)).then_some(profiles)
         });
         if let Some(profiles) = fetched.filter(|profiles| profiles.serial > known_serial) {
-            self.profiles = Some(profiles);
+            (self.profiles, self.key_serial) = (Some(profiles), trust.get_key_serial(Party::Publisher));
         }
     }
 
-    /// Returns whether both operators offer newer profiles than the known ones. One alone can hold up no choice.
+    /// Returns whether both operators offer newer profiles than the known ones.
     pub fn is_outdated(&self) -> bool {
         self.get_listings().iter().all(|listing| listing.serial > self.get_serial())
     }
@@ -71,7 +84,7 @@ impl ProfileTracker {
         excluded_serial: Option<u32>,
         random: &mut dyn Random,
     ) -> Option<LinkProfile> {
-        let profiles = self.profiles.as_ref().filter(|_| !self.is_outdated())?;
+        let profiles = self.profiles.as_ref().filter(|_| !self.is_outdated() && !self.is_statement_pending)?;
         let is_common = |profile: &&LinkProfile| {
             let mut pairs = links.iter().zip(self.get_listings());
             Some(profile.serial) != excluded_serial

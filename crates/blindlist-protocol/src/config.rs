@@ -135,8 +135,10 @@ impl NodeConfig {
     }
 
     /// Returns the link profiles if `trust` accepts them.
+    ///
+    /// A retired root counts here, since a retirement that arrives through the links must not prevent a restart.
     pub fn verify_link_profiles(&self, trust: &Trust) -> Result<LinkProfiles, ConfigError> {
-        let verify = |signed| trust.verify_link_profiles(signed).cloned();
+        let verify = |signed| trust.to_historical().verify_link_profiles(signed).cloned();
         self.link_profiles.as_ref().map_or_else(|| Ok(LinkProfiles::new(trust.generation())), verify)
     }
 

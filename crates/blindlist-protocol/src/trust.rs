@@ -281,12 +281,9 @@ impl Trust {
         *self.link_profiles.write().unwrap_or_else(PoisonError::into_inner) = link_profiles.into();
     }
 
-    /// Returns the profiles if they are valid and a root of the publisher has signed them.
-    ///
-    /// A retired root counts, as it does for the generation. Listings name only serials, so the holder of such a root and
-    /// one operator can give a client another tick or slot size until its links restart.
+    /// Returns the profiles if they are valid and a root of the publisher that is not retired has signed them.
     pub fn verify_link_profiles<'a>(&self, signed: &'a Signed<LinkProfiles>) -> Result<&'a LinkProfiles, ConfigError> {
-        let link_profiles = self.to_historical().verify_root_signature(Party::Publisher, signed)?;
+        let link_profiles = self.verify_root_signature(Party::Publisher, signed)?;
         link_profiles.validate(&self.generation).map(|()| link_profiles)
     }
 

@@ -17,6 +17,9 @@ impl ClientNode {
         self.is_fetch_urgent = target.is_some();
         self.fetcher.set_target(target.or_else(|| self.versions.select_idle_object()));
         self.links.iter().for_each(|link| self.keys.select_object(now, link));
+        if let Some(profiles) = &mut self.profiles {
+            profiles.apply_key_statement(&self.keys.link_trust, self.keys.is_fetching_publisher_statement());
+        }
         for directories in &mut self.directories {
             directories.select_objects(now, self.profile_trust.link_profile(), &self.links);
         }

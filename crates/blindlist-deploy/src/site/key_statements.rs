@@ -5,12 +5,14 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use blindlist_api::ApiError;
-use blindlist_protocol::{Delegation, Directory, KeyStatement, NodeId, Party, PublicKey, Signable, Signed, VersionId};
+use blindlist_protocol::{
+    Delegation, Directory, KeyStatement, LinkProfiles, NodeId, Party, PublicKey, Signable, Signed, VersionId,
+};
 use serde::de::DeserializeOwned;
 
 use super::signer_state::SignerState;
 use super::{RootKey, Site, SitePlan};
-use crate::config::{create_invalid_file_error, get_key_statement_file, read_toml};
+use crate::config::{create_invalid_file_error, get_key_statement_file, get_link_profiles_file, read_toml};
 
 /// What [`Site::revoke_keys`] invalidates.
 pub struct Revocation {
@@ -20,7 +22,7 @@ pub struct Revocation {
     pub nodes: BTreeSet<NodeId>,
     /// The newest saved version. Nodes accept it and its ancestors even if all their keys are revoked.
     pub saved_version: Option<VersionId>,
-    /// The root before the newest. The newest must have signed every delegation and the directory of the site.
+    /// The root before the newest. The newest must have signed every delegation, and the directory or the link profiles.
     pub retires_previous_root: bool,
 }
 
@@ -75,7 +77,7 @@ impl Site {
         })
     }
 
-    /// Fails unless valid roots have signed the directory of the site and every delegation that is not revoked.
+    /// Fails unless valid roots have signed the directory or the link profiles, and every delegation that is not revoked.
     fn check_signers(&self, plan: &SitePlan, state: &SignerState) -> Result<(), ApiError> {
         for (node, _) in plan.iter_nodes() {
             if let Err(error) = check_signer::<Delegation>(&self.get_delegation_file(node), &state.statement)
@@ -84,7 +86,12 @@ impl Site {
                 return Err(error);
             }
         }
-        check_signer::<Directory>(&self.get_directory_file(plan.file.party), &state.statement)
+        match plan.file.party {
+            Party::Publisher => {
+                check_signer::<LinkProfiles>(&get_link_profiles_file(&self.get_public_file("trust")), &state.statement)
+            }
+            party => check_signer::<Directory>(&self.get_directory_file(party), &state.statement),
+        }
     }
 
     /// Returns the path of the statement of `party`, which need not exist.

@@ -28,6 +28,16 @@ impl Site {
         Ok(create_batch_layout(&link_profiles.newest, &spec.settings).map(drop)?)
     }
 
+    /// Signs the site's link profiles again with `key`, if they exist. Those of a backup may be from a retired root.
+    pub(super) fn renew_link_profiles(&self, key: &RootKey) -> Result<(), ApiError> {
+        let trust_file = self.get_public_file("trust");
+        let Some(signed) = read_link_profiles(&trust_file)? else { return Ok(()) };
+        let verified = self.read_trust()?.1.to_historical().verify_link_profiles(&signed).cloned();
+        let path = get_link_profiles_file(&trust_file);
+        let link_profiles = verified.map_err(|error| create_invalid_file_error(&path, error))?;
+        replace_toml(&path, &Signed::sign(link_profiles, key.get_secret(self, Party::Publisher)?))
+    }
+
     /// Signs `link_profiles` as the publisher, and returns the path of their file.
     pub fn sign_link_profiles(&self, key: &RootKey, link_profiles: LinkProfiles) -> Result<PathBuf, ApiError> {
         self.check_link_profiles(&link_profiles)?;

@@ -78,10 +78,13 @@ impl Site {
         Ok(paths)
     }
 
-    /// Signs what the site's party publishes: the generation or the next directory. It needs no file of another party.
+    /// Signs what the site's party publishes: the generation and any link profiles, or the next directory.
     pub fn sign_public_file(&self, key: &RootKey, plan: &SitePlan, not_after: u64) -> Result<PathBuf, ApiError> {
         match plan.file.party {
-            Party::Publisher => self.sign_generation(key, &plan.spec).map(|()| self.get_generation_file()),
+            Party::Publisher => {
+                self.sign_generation(key, &plan.spec)?;
+                self.renew_link_profiles(key).map(|()| self.get_generation_file())
+            }
             party => self.sign_directory(key, plan, not_after).map(|_| self.get_directory_file(party)),
         }
     }

@@ -38,6 +38,9 @@ pub(super) fn load_directories(config: &NodeConfig, trust: &Trust, now: Now) -> 
     if let Some(peer_directory) = peer_directory {
         objects.push((ObjectName::WholeDirectory(operator.other(), peer_id.serial), encode(peer_directory)));
     }
+    if let Some(Err(error)) = config.link_profiles.as_ref().map(|signed| trust.verify_link_profiles(signed)) {
+        tracing::error!("clients reject link-profiles.toml: {error}; install the publisher's current file");
+    }
     let link_profiles = config.link_profiles.iter();
     objects
         .extend(link_profiles.map(|signed| (ObjectName::LinkProfiles(signed.get_unverified().serial), encode(signed))));

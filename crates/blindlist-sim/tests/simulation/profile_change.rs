@@ -1,7 +1,10 @@
 //! Changes of the tick, the stripes and the depth of a running deployment, under every checker.
 
 use blindlist_client::CheckResult;
-use blindlist_protocol::{Operator, Party, ProfileChange, Role};
+use blindlist_protocol::{
+    ByteArray, KeyStatement, LinkProfiles, Operator, Party, ProfileChange, Role, SecretKey, Signed,
+};
+use blindlist_runtime::simulation::NetworkConditions;
 use blindlist_sim::{DiskFault, Fault, HostFault, Parameters, Simulation};
 
 use crate::{SECOND, TestResult, URL, crash_hosts, start_with_updates, sum_slot_counters};
@@ -186,4 +189,67 @@ fn restored_backup_with_the_previous_stripes_is_served_in_the_new_ones() -> Test
     simulation.wait_for_profile_change()?;
     simulation.restore_version(backup_number)?;
     simulation.finish()
+}
+
+/// Replaces the publisher's root in the files, retires the previous one, and returns that.
+fn retire_publisher_root(simulation: &mut Simulation) -> SecretKey {
+    let previous = simulation.deployment().root_secrets[Party::Publisher as usize].clone();
+    simulation.rotate_root(Party::Publisher);
+    simulation.renew_delegations(Party::Publisher, 86_400, 86_400);
+    simulation.change_key_statement(Party::Publisher, KeyStatement::retire_previous_root);
+    previous
+}
+
+/// Signs the link profiles in the files with `root`, after `change`.
+fn replace_profiles(simulation: &Simulation, root: &SecretKey, change: impl FnOnce(&mut LinkProfiles)) {
+    let mut profiles = simulation.deployment().link_profiles.as_ref().unwrap().get_unverified().clone();
+    change(&mut profiles);
+    simulation.deployment().link_profiles = Some(Signed::sign(profiles, root));
+}
+
+#[test]
+fn clients_accept_no_profiles_of_a_retired_root() -> TestResult {
+    let mut simulation = Simulation::start(9, create_parameters(8, 2, NEW_TICK))?;
+    simulation.sign_profile_change(NEW_TICK, 0);
+    simulation.move_groups(&[Party::A, Party::B], 1, 0);
+    let retired_root = retire_publisher_root(&mut simulation);
+    let newest_root = simulation.deployment().root_secrets[Party::Publisher as usize].clone();
+    // Operator A offers the opposite share under the same serial.
+    for (percent, expected) in [(0, 0), (100, 1)] {
+        replace_profiles(&simulation, &newest_root, |profiles| profiles.newest_percent = percent);
+        simulation.reload_servers(Party::Publisher, |_| true);
+        replace_profiles(&simulation, &retired_root, |profiles| profiles.newest_percent = 100 - percent);
+        simulation.reload_servers(Party::Publisher, |node| node.party == Party::A);
+        simulation.publish_update()?;
+        restart_clients(&mut simulation)?;
+        assert_eq!(list_serials(&simulation), [expected; 8]);
+    }
+    Ok(())
+}
+
+#[test]
+fn profiles_of_a_retired_root_that_arrive_before_the_retirement_are_not_drawn() -> TestResult {
+    let mut parameters = create_parameters(24, 2, NEW_TICK);
+    parameters.spec.generation.freshness_ms = 600_000;
+    let mut simulation = Simulation::start(9, parameters)?;
+    simulation.sign_profile_change(NEW_TICK, 100);
+    simulation.move_groups(&[Party::A, Party::B], 1, 0);
+    simulation.run_for(10 * SECOND)?;
+    // Operator A's frontends announce no statement, and keep offering a share of 100%.
+    let frontends = simulation.cluster().list_nodes(Operator::A, Role::Frontend);
+    simulation.start_fault(Fault::Partition(frontends.clone(), simulation.cluster().list_role(Role::Store)));
+    retire_publisher_root(&mut simulation);
+    // With its size and the loss, the statement reaches some clients several ticks after the profiles.
+    simulation.start_fault(Fault::Network(NetworkConditions { loss_probability: 0.3, ..NetworkConditions::default() }));
+    simulation.change_key_statement(Party::Publisher, |statement| {
+        (0..120).for_each(|index| statement.revoke_key(&ByteArray([index; 32])))
+    });
+    let newest_root = simulation.deployment().root_secrets[Party::Publisher as usize].clone();
+    replace_profiles(&simulation, &newest_root, |profiles| profiles.newest_percent = 0);
+    simulation.reload_servers(Party::Publisher, |node| node.party != Party::A);
+    simulation.run_with_fault(crash_hosts(&simulation.cluster().list_clients(), DiskFault::Current), SECOND)?;
+    simulation.run_for(60 * SECOND)?;
+    assert_eq!(simulation.get_key_serial(frontends[0], Party::Publisher), Some(0));
+    assert_eq!(list_serials(&simulation), [0; 24]);
+    Ok(())
 }

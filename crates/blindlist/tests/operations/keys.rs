@@ -153,3 +153,25 @@ fn commands_refuse_unsafe_steps_of_a_root_rotation() {
     run_for_all_parties(&rehearsal, "Replace a root");
     assert_eq!(rehearsal.read_client_config().create_trust().unwrap().list_key_statements().len(), 3);
 }
+
+#[test]
+fn changed_link_profile_is_signed_again_before_the_publishers_root_is_retired() {
+    let rehearsal = Rehearsal::start("");
+    let options = "profile_options='--tick-ms 100' drain_seconds=2\n";
+    rehearsal.run_script(&[options, get_commands("Change the link profile")].concat()).expect_exit_code(0);
+    let run = |script: &str| rehearsal.run_script(&format!("file=g1/public/link-profiles.toml; {script}"));
+    run("cp publisher/$file previous.toml").expect_exit_code(0);
+    run_for_all_parties(&rehearsal, "Replace a root");
+    run("cp previous.toml publisher/$file").expect_exit_code(0);
+    run("blindlist init revoke --dir publisher/g1 --root-key publisher/offline/root.toml --previous-root")
+        .expect_error("link-profiles.toml");
+    run("cp a/$file publisher/$file").expect_exit_code(0);
+    run_for_all_parties(&rehearsal, "Retire the previous root");
+
+    rehearsal.start_agent(2, "");
+    publish_and_check(&rehearsal, "user2", "after-retirement.example");
+    assert_eq!(json!(rehearsal.find_agent_report(2).unwrap().details)["link_profile_serial"], 1);
+    run("cp previous.toml a/$file; blindlist init push --dir a/g1").expect_error("is retired");
+    // A site from a backup has the file of the retired root.
+    run("cp previous.toml publisher/$file; sign_offline publisher; cmp publisher/$file b/$file").expect_exit_code(0);
+}
