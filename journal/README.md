@@ -97,6 +97,7 @@ One file for each key decision: the problem, the options with their numbers, wha
 - [One deployment, and the upgrade to 0.3.0](one-deployment.md)
 - [A restore is declared](versions-declared-restores.md)
 - [A change of the link profile](link-profile-change.md)
+- [Repairs after the review of profiles, mirrors and checkers](review-repairs-0.3.0.md)
 - [The election of a publisher](publisher-election.md)
 
 ## Tools

@@ -61,6 +61,6 @@ Of the 2,500 new seeds from 21,000,000, the simulator ran the 332 that change th
 - The second replacement of the table waits five ticks after the first, and so do publications.
 - Lanes between servers keep their size, so a table with both layouts takes longer to reach the workers than `plan` assumed.
 - No run of the simulator has both a change and a malicious operator, since its proxy knows only the first profile.
-- With stripes and a tick below the deadline, a long detail can time out under frequent versions, long after the change (seed 588).
+- With stripes and a tick below the deadline, a long detail can time out under frequent versions, long after the change (seed 588, which [now passes](review-repairs-0.3.0.md#open)).
 - A client that moves into a group while that restarts can lose the slots of its first request, which are repeated (seed 21002082). The cause is not established.
 - `plan`, and a worker's warning about its speed, read the first profile from `spec.toml`.

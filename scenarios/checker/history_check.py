@@ -532,7 +532,8 @@ def run_profile(options):
         deployment.expect(
             "PRO1", serials == {len(deployment.record["profile_changes"])}, f"agents' profiles: {serials}"
         )
-        time.sleep(10 * deployment.tick_seconds)
+        # The traffic rules exempt about 30 s after a fault.
+        time.sleep(30 + 10 * deployment.tick_seconds)
     return deployment
 
 

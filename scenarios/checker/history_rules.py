@@ -195,6 +195,15 @@ def has_version_change(record, check, end):
     return len(versions) != 1
 
 
+def get_move_seconds(record, start, end):
+    """docs/agent.md: a change of the link profile extends the timeout of the checks that overlap it."""
+    generation, changes = record["spec"]["generation"], record["profile_changes"]
+    if not any(change["start"] <= end and start <= change.get("end", end) for change in changes):
+        return 0
+    tick_ms = max(generation["request_interval_ms"], *(change["tick_ms"] for change in changes))
+    return 2 * (tick_ms + generation["deadline_ms"]) / 1000
+
+
 def check_answers(record, history, report):
     generation = record["spec"]["generation"]
     freshness, tick = generation["freshness_ms"] / 1000, generation["request_interval_ms"] / 1000
@@ -202,9 +211,6 @@ def check_answers(record, history, report):
     statuses, match_counts = collections.defaultdict(list), collections.Counter()
     for status in record["statuses"]:
         statuses[status["pid"]].append(status)
-    # docs/agent.md: a change of the link profile extends the timeout.
-    longest_tick = max((change["tick_ms"] / 1000 for change in record["profile_changes"]), default=None)
-    move_seconds = 2 * (longest_tick + generation["deadline_ms"] / 1000) if longest_tick else 0
     status_times = {pid: [status["end"] for status in values] for pid, values in statuses.items()}
     for check in record["checks"]:
         name, start, results = check["agent"], check["start"], check["results"]
@@ -228,7 +234,7 @@ def check_answers(record, history, report):
         )
         report.require(
             "AVA1 B5 the result arrives within check_timeout",
-            is_paused or end - start <= check["timeout"] + move_seconds + SLACK_SECONDS,
+            is_paused or end - start <= check["timeout"] + get_move_seconds(record, start, end) + SLACK_SECONDS,
             check,
         )
         report.require(
@@ -307,7 +313,7 @@ def check_answers(record, history, report):
             # version before four ticks have passed.
             lacks_detail = (
                 record["stripe_count"] > 1
-                and (check["load"] != "serial" or record["writes"])
+                and (check["load"] != "serial" or record["writes"] and has_version_change(record, check, end))
                 and result["code"] == "timeout"
                 and "verified_threat_type" in result
             )
@@ -851,6 +857,23 @@ def read_directory(directory):
     )
 
 
+def split_by_link_profile(record, server_links, client_packets):
+    """Yields the record, server links and client packets of each period between changes of the link profile."""
+    changes, generation = record["profile_changes"], record["spec"]["generation"]
+    starts = [0] + [change.get("end", float("inf")) for change in changes]
+    ends = [change["start"] for change in changes] + [float("inf")]
+    ticks_ms = [generation["request_interval_ms"]] + [change["tick_ms"] for change in changes]
+    for start, end, tick_ms in zip(starts, ends, ticks_ms, strict=True):
+        spec = record["spec"] | {"generation": generation | {"request_interval_ms": tick_ms}}
+        links = {
+            key: (times[mask], sizes[mask])
+            for key, (times, sizes) in server_links.items()
+            if (mask := (start <= times) & (times < end)).any()
+        }
+        packets = [packet for packet in client_packets if start <= packet.time < end]
+        yield record | {"spec": spec, "capture_end": min(end, record["capture_end"])}, links, packets
+
+
 def check_record(record, server_links, client_packets):
     report = Report()
     check_answers(record, History(record, report), report)
@@ -858,10 +881,9 @@ def check_record(record, server_links, client_packets):
     check_ledger(record, report)
     if record["profile_changes"] or record.get("moves_clients"):
         check_moving_clients(record, client_packets, report)
-    # These rules assume one link profile.
-    if not record["profile_changes"]:
-        check_server_links(record, server_links, report)
-        check_client_links(record, client_packets, report)
+    for period, links, packets in split_by_link_profile(record, server_links, client_packets):
+        check_server_links(period, links, report)
+        check_client_links(period, packets, report)
     return report
 
 

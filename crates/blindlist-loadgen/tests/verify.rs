@@ -113,6 +113,23 @@ fn only_a_striped_answer_with_a_long_detail_may_lack_its_least_specific_match() 
 }
 
 #[test]
+fn shortened_answer_needs_a_timeout_or_a_version_that_its_client_can_have_adopted() {
+    // The check starts at 1100 ms, and the freshness bound is 3000 ms. Version 3 is left out.
+    for (saved_ms, end_ms, is_correct) in
+        [(-1900, 1300, true), (-1901, 1300, false), (-1901, 1599, false), (-1901, 1600, true)]
+    {
+        let options = VerifyOptions { stripes: Some(4), check_timeout_ms: Some(500), ..Default::default() };
+        let mut history = create_history();
+        history.pop();
+        history[1]["matches"].as_array_mut().unwrap().pop();
+        (history[8]["time_ms"], history[1]["end_ms"]) = (json!(saved_ms), json!(end_ms));
+        let verification = verify_with_detail(&"x".repeat(51), &history, &options, false, None);
+        let counts = [verification.shortened_answers, verification.get_count(Violation::WrongAnswer)];
+        assert_eq!(counts, [is_correct, !is_correct].map(u64::from), "saved_ms={saved_ms} end_ms={end_ms}");
+    }
+}
+
+#[test]
 fn each_tampered_history_fails_its_own_check() {
     use Violation::*;
     type Tamper = fn(&mut Vec<Value>);

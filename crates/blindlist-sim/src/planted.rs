@@ -20,6 +20,10 @@ pub enum PlantedBug {
     DemandDependentTiming,
     /// A client's clock stops during suspend, as `std::time::Instant` does, so it ignores the end of its lease.
     ClockStopsInSuspend,
+    /// A client always reports a move to another link profile, which exempts the gaps between its requests.
+    MoveWithoutChange,
+    /// A client keeps reporting its first move.
+    EndlessMove,
 }
 
 pub(crate) struct UnsyncedDisk {

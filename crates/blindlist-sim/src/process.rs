@@ -191,6 +191,13 @@ impl ClientProcess {
         }
     }
 
+    /// Returns whether the client reports that both of its groups serve its link profile.
+    pub fn is_profile_served(&self) -> bool {
+        self.node.is_profile_served()
+            && self.bug != Some(PlantedBug::MoveWithoutChange)
+            && (self.bug != Some(PlantedBug::EndlessMove) || self.move_time.is_none())
+    }
+
     fn has_demand_bug(&self, bug: PlantedBug) -> bool {
         self.bug == Some(bug) && self.checker.get_status(self.last_time).queued_lookups > 0
     }
@@ -220,7 +227,7 @@ impl Node for ClientProcess {
             self.node.handle_timeout(self.read_clock(now), output);
         }
         let serial = self.node.link_profile().serial;
-        if std::mem::replace(&mut self.profile_serial, serial) != serial || !self.node.is_profile_served() {
+        if std::mem::replace(&mut self.profile_serial, serial) != serial || !self.is_profile_served() {
             self.move_time = Some(now.time);
         }
         self.max_check_timeout = self.max_check_timeout.max(self.checker.get_check_timeout());

@@ -170,8 +170,15 @@ impl Replay<'_> {
         options: &ReplayOptions,
     ) -> Result<ReplaySummary, LoadError> {
         let (workload, cluster, runner, interrupt) = (self.workload, self.cluster, self.runner, self.runner.interrupt);
-        let verify_options =
-            VerifyOptions { stripes: Some(pool.link_profile().stripe_count), ..options.verify.clone() };
+        let timeouts = (0..pool.len()).filter_map(|index| Some(pool.get_active_checker(index)?.get_check_timeout()));
+        let verify_options = VerifyOptions {
+            stripes: Some(pool.link_profile().stripe_count),
+            check_timeout_ms: options
+                .verify
+                .check_timeout_ms
+                .or(timeouts.min().map(|timeout| timeout.as_millis() as u32)),
+            ..options.verify.clone()
+        };
         let count = runner.options.get_submit_thread_count(clients.len());
         let create_stream =
             |index| RowStream::new(&workload.lookups, clients.clone(), (index, count), self.history.create_writer());

@@ -9,7 +9,7 @@ use super::Violation;
 use super::events::{LookupEvent, Status};
 use super::model::ListModel;
 use super::versions::RecordedVersion;
-use crate::workload::Workload;
+use crate::workload::{Source, Workload};
 
 /// Histories record times to the microsecond.
 const TIME_TOLERANCE_MS: f64 = 0.002;
@@ -34,6 +34,7 @@ pub(super) struct AnswerChecker<'a> {
     pub freshness_ms: f64,
     pub is_partial: bool,
     pub is_striped: bool,
+    pub check_timeout_ms: f64,
 }
 
 impl AnswerChecker<'_> {
@@ -135,12 +136,31 @@ impl AnswerChecker<'_> {
             let is_whole = expected.len() == actual.len();
             expected.truncate(actual.len().max(1));
             expected.sort_unstable();
-            (actual == expected && (is_whole || self.is_striped && has_long_detail())).then_some(is_whole)
+            let may_be_shortened = || self.is_striped && has_long_detail() && self.may_be_interrupted(event, version);
+            (actual == expected && (is_whole || may_be_shortened())).then_some(is_whole)
         };
         source_indices.clone().filter_map(compare_source).max().filter(|_| is_status_consistent).ok_or_else(|| {
             let (status, expected) = (event.status, self.find_matches(url.as_ref(), source_indices.start));
             (Violation::WrongAnswer, format!("{status:?} {actual:?} in version {version}; expected {expected:?}"))
         })
+    }
+
+    /// Returns whether the check has reached its timeout, or its client can have adopted `version` or a later one during it.
+    ///
+    /// A client adopts a version between the time at which its source is due and the freshness bound after it is saved.
+    /// Every client has the first version before the first check.
+    fn may_be_interrupted(&self, event: &LookupEvent, version: u64) -> bool {
+        let sources = &self.workload.sources;
+        let is_due = |source: &Source| source.offset.as_secs_f64() * 1000.0 <= event.end_ms;
+        let first_version = self.versions.keys().next();
+        let is_adoptable = |(number, saved): (&u64, &RecordedVersion)| {
+            Some(number) != first_version
+                && is_due(&sources[saved.source_index])
+                && event.start_ms <= saved.time_ms + self.freshness_ms
+        };
+        event.end_ms - event.start_ms >= self.check_timeout_ms
+            || self.versions.range(version..).any(is_adoptable)
+            || self.is_partial && sources[1..].iter().any(is_due)
     }
 
     /// Returns the expression, threat type and detail of each entry that lists `url` and that no exception cancels, from the most specific.

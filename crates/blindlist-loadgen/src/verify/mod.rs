@@ -27,6 +27,8 @@ use crate::options::{parse_range, parse_share};
 use crate::workload::Workload;
 
 const DEFAULT_FRESHNESS_MS: u32 = 600_000;
+/// The default timeout of a check is at least this in every link profile.
+const MIN_CHECK_TIMEOUT_MS: u32 = 3000;
 
 /// Returns the records of a version from one operator's stores, or why it cannot.
 pub type ExportFunction<'a> = dyn Fn(Operator, u64) -> Result<Vec<Record>, String> + 'a;
@@ -46,11 +48,20 @@ pub struct VerifyOptions {
     /// 1 or 4. With 4, an answer with long details may lack its least specific matches [default: the profile's in `replay`, otherwise 1]
     #[arg(long, value_name = "N")]
     pub stripes: Option<u8>,
+    /// Such an answer is accepted after this time, or at a new version [default: the clients' timeout in `replay`, otherwise 3000]
+    #[arg(long, value_name = "MS")]
+    pub check_timeout_ms: Option<u32>,
 }
 
 impl Default for VerifyOptions {
     fn default() -> Self {
-        Self { client_range: None, max_refused_share: None, max_exported_records: u64::MAX, stripes: None }
+        Self {
+            client_range: None,
+            max_refused_share: None,
+            max_exported_records: u64::MAX,
+            stripes: None,
+            check_timeout_ms: None,
+        }
     }
 }
 
@@ -81,7 +92,16 @@ pub fn verify_history(
     let model = ListModel::new(&workload.sources);
     let freshness_ms = workload.settings.freshness_ms.unwrap_or(DEFAULT_FRESHNESS_MS).into();
     let is_striped = options.stripes > Some(1);
-    let checker = AnswerChecker { workload, model: &model, versions: &versions, freshness_ms, is_partial, is_striped };
+    let check_timeout_ms = options.check_timeout_ms.unwrap_or(MIN_CHECK_TIMEOUT_MS).into();
+    let checker = AnswerChecker {
+        workload,
+        model: &model,
+        versions: &versions,
+        freshness_ms,
+        is_partial,
+        is_striped,
+        check_timeout_ms,
+    };
     let mut completions = vec![None; workload.lookups.len()];
     let check_event =
         |event| if let Event::Lookup(lookup) = event { Some(checker.check_lookup(&lookup)) } else { None };

@@ -14,23 +14,29 @@ use crate::workload::{PendingCheck, list_url_expressions};
 /// Fails if `check` was submitted at or after `strict_since`, from when no refusal is expected.
 ///
 /// Only a striped detail may time out, and only beside a false match, whose lookups every new version repeats.
+/// Returns whether the refusal has that exemption.
 pub(crate) fn check_no_refusal(
     cluster: &Cluster,
     ledger: &Ledger,
     strict_since: Option<Time>,
     check: &PendingCheck,
     reason: Refusal,
-) -> Result<(), String> {
-    let may_time_out = || {
-        cluster.link_profile().stripe_count > 1
-            && check.provisional_updates.iter().any(|event| matches!(event.update, CheckUpdate::FirstMatch { .. }))
-            && has_false_match(ledger, check)
-    };
-    if strict_since.is_some_and(|start| check.submit_time >= start) && !(reason == Refusal::Timeout && may_time_out()) {
-        let age = cluster.get_time() - check.submit_time;
-        return Err(format!("{} refused {} after {age:?}: {reason}", cluster.get_name(check.client), check.url));
+) -> Result<bool, String> {
+    if strict_since.is_none_or(|start| check.submit_time < start) {
+        return Ok(false);
     }
-    Ok(())
+    let is_striped = cluster.get_client(check.client).is_some_and(|client| client.node.link_profile().stripe_count > 1);
+    let version_number = cluster.get_client_status(check.client).and_then(|status| status.version);
+    if reason == Refusal::Timeout
+        && is_striped
+        && version_number > check.version_number
+        && check.provisional_updates.iter().any(|event| matches!(event.update, CheckUpdate::FirstMatch { .. }))
+        && has_false_match(ledger, check)
+    {
+        return Ok(true);
+    }
+    let age = cluster.get_time() - check.submit_time;
+    Err(format!("{} refused {} after {age:?}: {reason}", cluster.get_name(check.client), check.url))
 }
 
 /// Returns whether a version since that of the client has another record with the prefix of an expression of `check`.

@@ -87,7 +87,7 @@ impl Simulation {
         for frame in self.cluster.environment.interception.borrow_mut().frames.drain(..) {
             self.privacy.record_frame(self.cluster.get_time(), &frame);
         }
-        let result = self.traffic.check_step(&self.cluster);
+        let result = self.traffic.check_step(&self.cluster, self.strict_since);
         self.require_promise(Promise::ConstantTraffic, result)
     }
 
@@ -167,10 +167,12 @@ impl Simulation {
             CheckResult::Refused { reason, .. } => {
                 self.statistics.add_count("refusals", 1);
                 self.statistics.add_count(&format!("refusals {}", reason.code()), 1);
-                return self.require_promise(
+                let is_exempt = self.require_promise(
                     Promise::Liveness,
                     checkers::check_no_refusal(&self.cluster, &self.ledger, self.strict_since, check, *reason),
-                );
+                )?;
+                self.statistics.add_count("exempt timeouts beside a false match", is_exempt.into());
+                return Ok(());
             }
         };
         // The client's clock may run faster than the simulation's.

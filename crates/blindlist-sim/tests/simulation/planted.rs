@@ -1,7 +1,9 @@
 //! Each checker finds the bug that is planted for it. `planted/run.sh` does the same for bugs in the source.
 
+use blindlist_protocol::ProfileChange;
 use blindlist_sim::{Parameters, PlantedBug, Promise, Simulation, Violation, compare_with_idle_run};
 
+use crate::SECOND;
 use crate::freshness::wake_client_after_updates;
 use crate::privacy::run_eventful_scenario;
 
@@ -51,4 +53,21 @@ fn clock_that_stops_in_suspend_violates_freshness() {
         .into_iter()
         .find(|result| !result.as_ref().is_err_and(|violation| violation.promise == Promise::ConstantTraffic));
     expect_violation(result.unwrap(), Promise::Freshness, "successor");
+}
+
+#[test]
+fn move_without_a_change_of_the_link_profile_violates_constant_traffic() {
+    let result = Simulation::start(1, create_parameters(PlantedBug::MoveWithoutChange));
+    expect_violation(result, Promise::ConstantTraffic, "has not changed");
+}
+
+#[test]
+fn endless_move_violates_constant_traffic() {
+    let change = ProfileChange { request_interval_ms: Some(500), stripe_count: None, max_depth: None };
+    let mut parameters = Parameters { load: 0.0, ..create_parameters(PlantedBug::EndlessMove) };
+    parameters.use_profile_change(change);
+    let mut simulation = Simulation::start(1, parameters).unwrap();
+    simulation.allow_refusals(false);
+    simulation.begin_profile_change(change);
+    expect_violation(simulation.run_for(60 * SECOND), Promise::ConstantTraffic, "has moved between");
 }

@@ -60,6 +60,8 @@ fn every_seed_keeps_every_promise() {
     ] {
         assert!(statistics.get_count(name) >= minimum, "{name} is below {minimum}:\n{statistics}");
     }
+    let exempt_count = statistics.get_count("exempt timeouts beside a false match");
+    assert!(exempt_count <= 5, "too many timeouts are exempt:\n{statistics}");
     let [moving_count, change_count] =
         ["requests of moving clients", "changes of the link profile"].map(|name| statistics.get_count(name));
     assert!(moving_count <= 1000 * change_count, "clients move for too long:\n{statistics}");

@@ -82,7 +82,10 @@ impl TrafficChecker {
     }
 
     /// Checks what the frontends sent to clients in the last step, and that no running process has left out a tick.
-    pub fn check_step(&mut self, cluster: &Cluster) -> Result<(), String> {
+    ///
+    /// From `strict_since` on, no fault may prolong a client's move to another link profile.
+    pub fn check_step(&mut self, cluster: &Cluster, strict_since: Option<Time>) -> Result<(), String> {
+        self.requests.check_moves(cluster, strict_since)?;
         self.responses.check_step(cluster)?;
         self.servers.check_silence(cluster)?;
         self.requests.check_silence(cluster)
@@ -91,6 +94,7 @@ impl TrafficChecker {
     /// A link whose tick is over 1 s has few ticks in a run, of which the first is exempt, so it is counted apart.
     pub fn add_counts(&self, cluster: &Cluster, statistics: &mut Statistics) {
         statistics.add_count("requests of moving clients", self.requests.moving_count);
+        statistics.add_count("max move time, in 1/1000 of the bound", self.requests.max_move_permille);
         let [request, response] = match cluster.link_profile().request_interval_ms {
             ..=1000 => ["request", "response"],
             _ => ["long request", "long response"],

@@ -13,6 +13,7 @@ use blindlist_runtime::simulation::HostId;
 use super::{Tick, TickCounts, check_shape, is_overdue};
 use crate::Cluster;
 use crate::cluster::SendRecord;
+use crate::parameters::STEP;
 
 /// A client with a longer tick asks for admission at this pace, for at most `JOIN_TIMEOUT`.
 const JOIN_INTERVAL: Duration = Duration::from_millis(250);
@@ -96,6 +97,10 @@ pub(super) struct RequestChecker {
     pub counts: TickCounts,
     /// The requests of clients that move to another link profile, whose sizes are checked and whose gaps are not.
     pub moving_count: u64,
+    /// By client, the time for which its gaps were exempt while no fault could prolong a move.
+    move_durations: BTreeMap<HostId, Duration>,
+    /// The largest share of its bound that one of `move_durations` has reached.
+    pub max_move_permille: u64,
 }
 
 /// Each request leaves at a random time within a window of at most an eighth of the tick.
@@ -215,6 +220,31 @@ impl RequestChecker {
         // The one gap between the two paces. `check_silence` bounds it.
         link.join_start = None;
         self.counts.check_gap(gap, None)
+    }
+
+    /// Bounds the time for which a client's own state exempts its gaps. The bound is zero until a change is signed.
+    pub fn check_moves(&mut self, cluster: &Cluster, strict_since: Option<Time>) -> Result<(), String> {
+        let (change_count, link_profile) = (cluster.trust().get_link_profiles().newest.serial, cluster.link_profile());
+        for host in cluster.list_clients() {
+            let Some(client) = cluster.get_client(host).filter(|client| client.move_time.is_some()) else { continue };
+            if change_count == 0 {
+                return Err(format!("{} moves although the link profile has not changed", cluster.get_name(host)));
+            }
+            if strict_since.is_none() || client.is_profile_served() || cluster.get_running_since(host).is_none() {
+                continue;
+            }
+            // In each change, every group of a client may drain under it.
+            let spec = &cluster.parameters().spec;
+            let move_count = change_count * (spec.cell_count * spec.settings.groups_per_cell) as u32;
+            let bound = move_count * 3 * (link_profile.request_interval() + link_profile.deadline());
+            let duration = self.move_durations.entry(host).or_default();
+            *duration += STEP;
+            self.max_move_permille = self.max_move_permille.max((1000.0 * duration.div_duration_f64(bound)) as u64);
+            if *duration > bound {
+                return Err(format!("{} has moved between link profiles for over {bound:?}", cluster.get_name(host)));
+            }
+        }
+        Ok(())
     }
 
     pub fn check_silence(&self, cluster: &Cluster) -> Result<(), String> {
