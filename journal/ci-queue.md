@@ -151,3 +151,16 @@ The exact verdict on stopping a node needs the reports of its peers, so the dash
 
 The check requires a scenario for each fault of the simulator, and two new faults had none. A stalled disk of a worker or publisher fired no alert that names a cause, and now fires `DiskErrors`.
 That has a test with `promtool`. Its scenario on real processes, which CI does not run, has not passed yet: in both attempts, at load averages of 200 to 480, other alerts fired before the fault, and `Healthy` failed too.
+
+## Failures after the election and the striped default
+
+A clean clone took 1,168 s, and four of 487 jobs failed besides the formatter.
+
+| Job | Cause | Change |
+|---|---|---|
+| `client_leaves_a_group_that_a_new_directory_omits` | A drained client [no longer releases its lease](pool-membership.md) | The lease must end one timeout later |
+| `new_links_abandon_prefilter_version.py` no longer showed bug 1480 | A striped table took longer than the script's 3 s to reach the frontends, so the agent started too early | It waits for the frontends. Six runs of six show the bug |
+| `rebuild_retires_version_in_use.py`: eight refused slots | **Not established.** It shared its CPUs, and used 93 CPU seconds where 67 were reserved. Nine further runs had no refusal, two of them beside busy loops | It has its own CPUs, since it asserts that no slot misses its deadline |
+| `new_connection_evicted_before_idle_ones.py` | Inferred: on shared CPUs the agent was over 400 ms late, after which the connection rightly counts as unused | It has its own CPUs |
+
+The recorded loads were from before both changes, so the shared CPUs were overcommitted. They are now those of this run.

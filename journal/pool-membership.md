@@ -33,6 +33,7 @@ pool's size. So one more machine needed a restart of the whole operator, or a se
 **Wrong guess: the workers' links would be the hard part.** They cost no slot from the first run. The misses were clients of a drained group, which released their lease and joined
 another, at about three ticks each. They now use the trial with which a client returns after the loss of its group: one request goes to the new group, while the
 other member keeps serving. Their traffic does not change. A client with one frontend has no second request, and still loses those ticks.
+Such a move releases no lease, so `client_leaves_a_group_that_a_new_directory_omits` now expects the previous lease to end one lease timeout later.
 
 **Bug found by the simulator's traffic check.** A store started a new link's timer at its last poll instead of at the reload, so the link's first tick came early.
 

@@ -24,7 +24,8 @@ def test_new_links(directory: str) -> bool:
     if not IS_CONTROL:
         agent.stop_process()
     for version_index, addition_count in enumerate(ADDITION_COUNTS):
-        cluster.publish_update([f"new-{version_index}-{index}.test" for index in range(addition_count)])
+        version = cluster.publish_update([f"new-{version_index}-{index}.test" for index in range(addition_count)])
+    assert wait_until(lambda: all(node["report"]["version"] == version for node in cluster.list_nodes("frontend")), 60)
     time.sleep(3)
     if not IS_CONTROL:
         agent.start_process()

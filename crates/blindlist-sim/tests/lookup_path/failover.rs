@@ -220,6 +220,10 @@ fn client_leaves_a_group_that_a_new_directory_omits() {
     remove_group(&mut cluster, old_group);
     cluster.run_checks(10, TICK);
     assert_eq!(cluster.collect_results(SECOND).answer_count, 10);
+    assert_eq!(cluster.get_frontend_report(Operator::A, 2 * (1 - old_group)).lease_count, 1);
+    // The client has moved without a release, so any further request would renew its previous lease.
+    let link_profile = cluster.deployment.trust.generation.get_unverified().create_link_profile();
+    cluster.world.run_for(link_profile.get_lease_timeout());
     let lease_counts =
         [old_group, 1 - old_group].map(|group| cluster.get_frontend_report(Operator::A, 2 * group).lease_count);
     assert_eq!(lease_counts, [0, 1]);
