@@ -1,6 +1,7 @@
 #!/usr/bin/env python3
 """Measures browsers per core on one machine: both operators of profile `fleet`, with one worker each, and the load.
 
+The cluster has one publisher, since each holds the whole list in memory.
 The load rises in steps relative to one worker's rate in `bench scan`, and a version is published in every second step.
 A step passes if 99.9% of the slots of its second half are on time. Each operator is charged with half of the CPUs, and a
 core is two vCPUs. The tick is 10 s, to need fewer sessions; browsers and bytes are converted to the 30 s tick.
@@ -105,7 +106,7 @@ def start_cluster(options: argparse.Namespace, session_count: int) -> Iterator[P
         command = (
             f"cluster up --dir {directory} --profile fleet --no-agent --max-records {options.records} "
             f"--synthetic {options.records - SPARE_RECORD_COUNT} --tick-ms {TICK_SECONDS * 1000} "
-            f"--clients {session_count + 1000} --pool-workers 1 --parity-shards 0 "
+            f"--clients {session_count + 1000} --pool-workers 1 --parity-shards 0 --set publisher_count=1 "
             f"--worker-threads {count_worker_threads()} "
             f"{format_option(options, 'stripes')} {format_option(options, 'details')}"
         )

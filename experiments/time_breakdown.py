@@ -169,8 +169,9 @@ class Observer:
 def print_waits(samples: list[Json]) -> None:
     """Prints the median of the samples' medians, and the highest of their 99th percentiles, which bounds the overall one."""
     waits = []
-    for name in ("wait", "suspected_wait", "record_wait"):
-        if values := [sample[f"{name}_ms"] for sample in samples if sample[f"{name}_ms"]]:
+    for name in ("wait", "suspected_wait", "decision_wait", "record_wait"):
+        # Commit 384b76a reports no `decision_wait_ms`.
+        if values := [sample[f"{name}_ms"] for sample in samples if sample.get(f"{name}_ms")]:
             median = statistics.median(value["p50"] for value in values)
             waits.append(f"{name} {median:.2f}/{max(value['p99'] for value in values):.1f}")
     refusals = sum((collections.Counter(sample["refusals"]) for sample in samples), collections.Counter[str]())
