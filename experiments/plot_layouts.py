@@ -25,8 +25,8 @@ def main() -> None:
     panels = {
         "Browsers per core": read_numbers("Browsers per core", 0),
         "MB a day": read_numbers("A client's MB", 0),
-        "Decision, p99 seconds": read_numbers("Wait for a decision", 1),
-        "200-byte detail, p99 seconds": read_numbers("Wait for a record", 1),
+        "Decision, p99 (s)": read_numbers("Wait for a decision", 1),
+        "Long detail, p99 (s)": read_numbers("Wait for a record", 1),
     }
     for plot, (title, values) in zip(plots, panels.items(), strict=True):
         plot.bar_label(plot.barh(read_row("At 16M records"), values, color=["C0", "C7", "C7"]), padding=3)

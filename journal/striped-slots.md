@@ -50,7 +50,7 @@ The details have 200 bytes and a version comes every 300 s, unless stated. Waits
 - With a version every 60 s, 22,161 of 23,232 checks were refused. The scripted store does not pace its versions and these clients have no mirror, so their prefilters
   probably fell behind; the refusals were not examined.
 - The later decisions with several matches were not traced. A new version restarts a check that has unsent lookups, which drops the answer in flight.
-- The 0.5 to 13% of timeouts in earlier runs of `load` had several matches at once in one session. One match alone had none here.
+- In [runs of `load`](time-breakdown.md), 0.5% of the matches time out. A session there can have several at once, which is the likely cause, since one match alone had no timeout here. It was not traced.
 
 ## Scan
 
@@ -119,3 +119,5 @@ With many slots in a request, a restart needlessly gave up the less specific rec
 ## Open
 
 - One stripe for each worker is not built or measured.
+- The capacity on a Zen 5 is not measured. An attempt on 16 vCPUs beside other work, with up to 24% steal time, had under 90% on time in its first step with 384b76a, and under 10% with stripes.
+  `bench scan` on 14 threads gave 6,741 and then 2,258 slots/s for 384b76a, and 16,502 with stripes between them.
