@@ -4,7 +4,7 @@
 import re
 from pathlib import Path
 
-from matplotlib import pyplot
+from matplotlib import pyplot  # type: ignore[import-not-found]
 
 DOCS_DIRECTORY = Path(__file__).resolve().parent.parent / "docs"
 
