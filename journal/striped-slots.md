@@ -120,4 +120,4 @@ With many slots in a request, a restart needlessly gave up the less specific rec
 
 - One stripe for each worker is not built or measured.
 - The capacity on a Zen 5 is not measured. An attempt on 16 vCPUs beside other work, with up to 24% steal time, had under 90% on time in its first step with 384b76a, and under 10% with stripes.
-  `bench scan` on 14 threads gave 6,741 and then 2,258 slots/s for 384b76a, and 16,502 with stripes between them.
+  `bench scan` on 14 threads gave 6,741 and then 2,258 slots/s for 384b76a, and 16,502 with stripes between them. A later run with 8M records on the same CPUs had every slot on time up to 9,000 slots/s, and ended at 10,700 with a lagging generator.
