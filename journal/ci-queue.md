@@ -164,3 +164,7 @@ A clean clone took 1,168 s, and four of 487 jobs failed besides the formatter.
 | `new_connection_evicted_before_idle_ones.py` | Inferred: on shared CPUs the agent was over 400 ms late, after which the connection rightly counts as unused | It has its own CPUs |
 
 The recorded loads were from before both changes, so the shared CPUs were overcommitted. They are now those of this run.
+
+The next whole run failed only Firefox's flood of 70 frames, the page that "did not load" before. On two or three CPUs it failed 5 of 18 times, with `agent_timeout` for the user's page in each log that was read.
+A lower priority for the browser did not end that (3 of 18), so the agent was not starved. The browser's main process carries the native messages, and starting 70 processes presumably stalls it.
+A heartbeat now counts only if that process has answered a call since the previous one. The test is unchanged, and prints the page's text when it fails.

@@ -34,6 +34,7 @@ class Connection {
   #batchEndMs = 0;
   #nextId = 0;
   #missedHeartbeatCount = 0;
+  #isBrowserBusy = false;
   /** Set by the agent's first message. */
   #lookupTimeMs = NaN;
   #status = UNAVAILABLE_STATUS;
@@ -105,6 +106,10 @@ class Connection {
   /** The timeout measures the agent's silence and not the age of a check, since a page can create a backlog. */
   #sendHeartbeat() {
     if (this.#checks.size === 0) return void (this.#heartbeatTimer = void clearInterval(this.#heartbeatTimer));
+    // The browser's main process carries the agent's messages, so a time in which it answers nothing does not count.
+    if (this.#isBrowserBusy) return;
+    this.#isBrowserBusy = true;
+    void chrome.runtime.getPlatformInfo().finally(() => (this.#isBrowserBusy = false));
     if (this.#missedHeartbeatCount++ === MAX_MISSED_HEARTBEATS) {
       return this.#closePort("agent_timeout", `no response within ${MAX_MISSED_HEARTBEATS * HEARTBEAT_INTERVAL_MS} ms`);
     }

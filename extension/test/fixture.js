@@ -86,8 +86,9 @@ export function waitForPage(tabId, url) {
   const script = `document.readyState === "complete" && location.href`;
   return waitUntil(`${url.slice(0, 80)} has loaded`, async () => {
     const actual = await browser.evaluateScript(tabId, script);
-    if (actual !== url) throw new Error(JSON.stringify([actual, tabId, await browser.listTabs()]).slice(0, 1500));
-    return true;
+    if (actual === url) return true;
+    const text = await browser.evaluateScript(tabId, "document.body?.textContent.replace(/\\s+/g, ' ')");
+    throw new Error(JSON.stringify([actual, text, tabId, await browser.listTabs()]).slice(0, 2000));
   });
 }
 
