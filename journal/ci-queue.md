@@ -167,4 +167,4 @@ The recorded loads were from before both changes, so the shared CPUs were overco
 
 The next whole run failed only Firefox's flood of 70 frames, the page that "did not load" before. On two or three CPUs it failed 5 of 18 times, with `agent_timeout` for the user's page in each log that was read.
 A lower priority for the browser did not end that (3 of 18), so the agent was not starved. The browser's main process carries the native messages, and starting 70 processes presumably stalls it.
-A heartbeat now counts only if that process has answered a call since the previous one. The test is unchanged, and prints the page's text when it fails.
+A heartbeat now counts only if that process has answered a call since the previous one. Under the same stress, 1 of 36 then failed instead of 8, with the same reason, so a cause remains. The test is unchanged, and prints the page's text when it fails.
