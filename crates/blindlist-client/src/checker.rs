@@ -9,21 +9,21 @@ use blindlist_runtime::{Now, lock};
 use blindlist_url::{CheckTarget, MAX_URL_BYTES};
 
 use crate::queue::{Check, CheckMode};
-use crate::shared::Shared;
+use crate::shared::ClientState;
 use crate::{CallerId, ClientStatus, EventSink, ProtectionSink, Refusal, VerifiedFilterFile};
 
 /// Submits checks to a client. It is cheap to clone and may be used from any thread other than the link thread.
 #[derive(Clone)]
 pub struct Checker {
-    shared: Arc<Shared>,
+    shared: Arc<ClientState>,
 }
 
 impl Checker {
-    pub(crate) fn new(shared: Arc<Shared>) -> Self {
+    pub(crate) fn new(shared: Arc<ClientState>) -> Self {
         Self { shared }
     }
 
-    pub(crate) fn get_shared(&self) -> &Arc<Shared> {
+    pub(crate) fn get_shared(&self) -> &Arc<ClientState> {
         &self.shared
     }
 

@@ -3,7 +3,7 @@
 
 use blindlist_runtime::{Time, lock};
 
-use crate::shared::{QueueState, Shared};
+use crate::shared::{ClientState, QueueState};
 use crate::{Checker, ProtectionCause, Refusal, SlotCounters};
 
 impl Checker {
@@ -21,7 +21,7 @@ impl Checker {
     }
 }
 
-impl Shared {
+impl ClientState {
     /// Records the start or the end of an update of a client without links.
     pub fn set_needs_filter_file(&self, is_needed: bool) {
         let QueueState { link_status, protection, .. } = &mut *lock(&self.state);

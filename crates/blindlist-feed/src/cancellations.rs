@@ -12,14 +12,14 @@ type Hash = [u8; 32];
 
 /// Why a row may or may not withdraw its entry. It refuses the file only if another row lists that entry.
 #[derive(Clone)]
-pub(crate) enum Doubt {
+pub(crate) enum Ambiguity {
     /// `row_filter` rejects the row, and this value of it is not in the vocabulary.
     RejectedValue { column: Box<str>, value: Box<str> },
     /// The row is a withdrawal in a table with times, so the listing may be newer.
     UnorderedWithdrawal,
 }
 
-impl Doubt {
+impl Ambiguity {
     pub fn create_refusal(&self, line: u64) -> RefusalReason {
         let (cause, hint) = match self {
             Self::RejectedValue { column, value } => (
@@ -65,7 +65,7 @@ pub(crate) struct Cancellations {
     ordered_rows: Vec<(Hash, bool)>,
     winner: Option<ConflictWinner>,
     /// With the line of each row.
-    pub doubts: Vec<(Hash, u64, Doubt)>,
+    pub ambiguities: Vec<(Hash, u64, Ambiguity)>,
     pub versions: Vec<IndicatorVersion>,
 }
 
@@ -78,7 +78,7 @@ impl Cancellations {
         self.withdrawals.append(&mut other.withdrawals);
         self.ordered_rows.append(&mut other.ordered_rows);
         self.winner = self.winner.or(other.winner);
-        self.doubts.append(&mut other.doubts);
+        self.ambiguities.append(&mut other.ambiguities);
         self.versions.append(&mut other.versions);
     }
 

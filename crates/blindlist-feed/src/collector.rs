@@ -189,7 +189,7 @@ impl<Item: Send + Sync + 'static> FileCollector<'_, '_, Item> {
     pub fn finish_file(mut self) -> Result<(), RefusalReason> {
         self.parse_batch()?;
         self.merge_previous_batch()?;
-        self.check_doubts()?;
+        self.check_ambiguities()?;
         let cancelled_count = self.apply_cancellations();
         self.summary.entry_count -= cancelled_count;
         self.summary.skipped_count = self.counts.skipped + cancelled_count;
@@ -203,11 +203,11 @@ impl<Item: Send + Sync + 'static> FileCollector<'_, '_, Item> {
     }
 
     /// Refuses the file if a row may withdraw an entry that another row lists.
-    fn check_doubts(&self) -> Result<(), RefusalReason> {
-        let doubts = &self.cancellations.doubts;
-        let listed_hashes = self.entries.select_listed_hashes(&doubts.iter().map(|(hash, ..)| hash).collect());
-        let doubt = doubts.iter().find(|(hash, ..)| listed_hashes.contains(hash));
-        doubt.map_or(Ok(()), |(_, line, doubt)| Err(doubt.create_refusal(*line)))
+    fn check_ambiguities(&self) -> Result<(), RefusalReason> {
+        let ambiguities = &self.cancellations.ambiguities;
+        let listed_hashes = self.entries.select_listed_hashes(&ambiguities.iter().map(|(hash, ..)| hash).collect());
+        let ambiguity = ambiguities.iter().find(|(hash, ..)| listed_hashes.contains(hash));
+        ambiguity.map_or(Ok(()), |(_, line, ambiguity)| Err(ambiguity.create_refusal(*line)))
     }
 
     /// Returns the number of cancelled entries, and reports each withdrawn row that contradicts another row.

@@ -6,7 +6,7 @@ use std::time::SystemTime;
 use blindlist_table::{Change, MAX_DETAIL_SIZE, Record, ThreatType};
 use blindlist_url::CanonicalUrl;
 
-use crate::cancellations::{Cancellations, Doubt};
+use crate::cancellations::{Ambiguity, Cancellations};
 use crate::exceptions::StatedException;
 use crate::location::{
     covers_public_suffix, get_site, has_private_address, is_local_host, parse_location, trim_padding,
@@ -212,8 +212,10 @@ impl EntryBuffer {
     }
 
     /// Refuses the file if another row lists `location`.
-    pub fn add_doubt(&mut self, location: &Location, doubt: Doubt) {
-        self.cancellations.doubts.extend(location.list_hashes().map(|hash| (hash, self.position.line, doubt.clone())));
+    pub fn add_ambiguity(&mut self, location: &Location, ambiguity: Ambiguity) {
+        self.cancellations
+            .ambiguities
+            .extend(location.list_hashes().map(|hash| (hash, self.position.line, ambiguity.clone())));
     }
 
     /// Adds an exception of the list format, which may be all that an update has.

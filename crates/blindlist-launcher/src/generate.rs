@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 
 use blindlist_api::ProcessName;
 use blindlist_deploy::config::{AgentFile, NodeFile, PublisherSection, WorkerSection, write_toml};
-use blindlist_deploy::site::{KeyMode, RootKey, Site, SiteFile, SitePlan};
+use blindlist_deploy::site::{DeploymentDirectory, KeyMode, RootKey, SiteFile, SitePlan};
 use blindlist_deploy::{Host, Placement};
 use blindlist_protocol::{DeploymentSpec, NodeId, Party, Role};
 use blindlist_runtime::read_clock;
@@ -73,7 +73,7 @@ pub(crate) fn write_configuration(
     let placement = options.placement.clone().unwrap_or_else(create_loopback_placement);
     let (plans, agent_port) = plan_sites(spec, &placement, options)?;
     let (directory, creation_time) = (layout.get_site_directory(), read_clock().unix_seconds);
-    let site = Site::new(&directory);
+    let site = DeploymentDirectory::new(&directory);
     site.write_spec(spec)?;
     plans.iter().try_for_each(|plan| sign_site(layout, &site, plan, creation_time + KEY_VALIDITY_SECONDS))?;
     let move_file =
@@ -156,7 +156,12 @@ fn plan_sites(
     Ok((plans, base_port))
 }
 
-fn sign_site(layout: &ClusterLayout, site: &Site, plan: &SitePlan, not_after: u64) -> Result<(), ClusterError> {
+fn sign_site(
+    layout: &ClusterLayout,
+    site: &DeploymentDirectory,
+    plan: &SitePlan,
+    not_after: u64,
+) -> Result<(), ClusterError> {
     let key_path = layout.get_root_key_file(plan.file.party);
     site.create_root_key(plan.file.party, &key_path)?;
     let key = RootKey::read(&key_path)?;

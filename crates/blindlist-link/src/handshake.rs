@@ -17,9 +17,9 @@ use zeroize::Zeroizing;
 use crate::channel::SessionKeys;
 use crate::counters::DropCause;
 use crate::datagram::{ECHO_SIZE, KEY_SIZE, PAYLOAD_SIZE, TAG_SIZE, TrailerKind};
-use crate::erasure::run_and_erase_stack;
 use crate::identity::PeerCredential;
 use crate::x25519::Resolver;
+use crate::zeroization::run_and_erase_stack;
 use crate::{Authorizer, Identity, PeerId};
 
 /// A complete `Response` trailer.

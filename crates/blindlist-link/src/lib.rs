@@ -10,7 +10,6 @@ mod channel;
 mod client;
 mod counters;
 mod datagram;
-mod erasure;
 mod frame;
 mod handshake;
 mod identity;
@@ -24,6 +23,7 @@ mod shape;
 mod sizing;
 mod uniform_key_map;
 mod x25519;
+mod zeroization;
 
 pub use channel::RekeyPolicy;
 pub use client::ClientLink;

@@ -9,7 +9,7 @@ use snow::types::{Cipher, Dh, Hash, Random};
 use zeroize::Zeroizing;
 
 use crate::datagram::KEY_SIZE;
-use crate::erasure::{ErasingCipher, ErasingHash};
+use crate::zeroization::{ErasingCipher, ErasingHash};
 
 /// A private key with its public key, which costs a scalar multiplication to derive.
 pub(crate) struct KeyPair {

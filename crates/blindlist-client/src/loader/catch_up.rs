@@ -22,7 +22,7 @@ const MAX_POINTER_AGE_SECONDS: u64 = 3600;
 const MAX_STEP_BYTES: u64 = 7 << 20;
 
 /// What a client has and needs.
-pub(super) struct Need {
+pub(super) struct DownloadTarget {
     /// The prefilter that the links have accepted.
     pub filter: Option<VersionedFilter>,
     /// With links, the version of the prefilter that checks use, unless it is above a served one. Even if it is damaged
@@ -38,7 +38,7 @@ pub(super) struct Need {
     pub has_links: bool,
 }
 
-impl Need {
+impl DownloadTarget {
     /// Returns whether the links serve no version that would show that a source has stopped copying.
     fn is_outage_poll(&self) -> bool {
         self.has_links && self.served_number.is_none() && self.filter.is_some()
@@ -97,21 +97,21 @@ impl CatchUp {
     pub fn run_step(
         &mut self,
         download: &mut Download<'_>,
-        need: &Need,
+        target: &DownloadTarget,
         pointer: &FilterPointer,
         snapshot_limit: &mut SnapshotLimit,
         now: Now,
     ) -> Result<StepOutcome, DownloadError> {
-        self.is_pointer_old = is_pointer_old(pointer, need, now);
-        let target = select_target(pointer, need, self.is_pointer_old);
-        let plan = self.plan_step(download, need, pointer, target, *snapshot_limit)?;
+        self.is_pointer_old = is_pointer_old(pointer, target, now);
+        let target_number = select_target_number(pointer, target, self.is_pointer_old);
+        let plan = self.plan_step(download, target, pointer, target_number, *snapshot_limit)?;
         // A source that lacks the deltas after a snapshot shows that before the snapshot is downloaded.
         if let Some(StepPlan::Deltas(_, batch) | StepPlan::Snapshot(_, Some(batch))) = &plan {
             download.fetch_deltas(batch.iter().map(|delta| (delta.get_name(), delta.file)).collect())?;
             batch.last().map_or(Ok(()), |entry| download.verify_delta_receipts(pointer, entry))?;
         }
         let filter = match plan {
-            Some(StepPlan::Keep(filter)) if need.served_number <= Some(filter.get_number()) => {
+            Some(StepPlan::Keep(filter)) if target.served_number <= Some(filter.get_number()) => {
                 return Ok(StepOutcome::Complete(filter));
             }
             Some(StepPlan::Keep(start)) if let Some(filter) = download.fetch_staged_successor(&start) => filter,
@@ -120,7 +120,7 @@ impl CatchUp {
                 let cause = format!("{location} does not have the served version; its pointer names version {number}");
                 return Err(DownloadError::new(DownloadFault::Outdated, cause));
             }
-            _ if need.is_listing_expected => {
+            _ if target.is_listing_expected => {
                 self.pointer = Some(pointer.clone());
                 return Ok(StepOutcome::AwaitingListing);
             }
@@ -128,7 +128,7 @@ impl CatchUp {
                 (self.newest, self.damaged_version) = (None, Some(start.version.id()));
             })?,
             Some(StepPlan::Snapshot(entry, batch)) => {
-                check_pointer_order(download, need, pointer)?;
+                check_pointer_order(download, target, pointer)?;
                 let filter = download.fetch_snapshot(pointer, &entry)?;
                 batch.inspect(|_| snapshot_limit.record_snapshot(download.round_start));
                 filter
@@ -136,55 +136,61 @@ impl CatchUp {
         };
         self.damaged_version.take_if(|id| *id == filter.version.id());
         self.newest = Some(filter.clone());
-        Ok(if filter.get_number() >= target { StepOutcome::Complete(filter) } else { StepOutcome::Advanced(filter) })
+        Ok(if filter.get_number() >= target_number {
+            StepOutcome::Complete(filter)
+        } else {
+            StepOutcome::Advanced(filter)
+        })
     }
 
     /// Returns `None` if the files of `pointer` lead no closer to the version `target`.
     fn plan_step(
         &self,
         download: &mut Download<'_>,
-        need: &Need,
+        target: &DownloadTarget,
         pointer: &FilterPointer,
-        target: u64,
+        target_number: u64,
         snapshot_limit: SnapshotLimit,
     ) -> Result<Option<StepPlan>, DownloadError> {
         let is_lost = |filter: &VersionedFilter| {
-            !need.has_links && filter.get_number() > pointer.version.number && !is_number_binding(download, filter)
+            !target.has_links && filter.get_number() > pointer.version.number && !is_number_binding(download, filter)
         };
         // An old pointer must not undo the steps at another source.
-        let keeps_newest = self.is_pointer_old && !need.has_links || need.is_outage_poll();
-        let mut reached = self.newest.iter().filter(|_| keeps_newest).chain(&need.filter);
-        if let Some(filter) = reached.find(|filter| filter.get_number() > target && !is_lost(filter)) {
+        let keeps_newest = self.is_pointer_old && !target.has_links || target.is_outage_poll();
+        let mut reached = self.newest.iter().filter(|_| keeps_newest).chain(&target.filter);
+        if let Some(filter) = reached.find(|filter| filter.get_number() > target_number && !is_lost(filter)) {
             return Ok(Some(StepPlan::Keep(filter.clone())));
         }
-        let mut starts: Vec<_> = self.newest.iter().chain(&need.filter).collect();
+        let mut starts: Vec<_> = self.newest.iter().chain(&target.filter).collect();
         starts.retain(|start| Some(start.version.id()) != self.damaged_version);
         starts.sort_by_key(|start| Reverse(start.get_number()));
-        let is_urgent = !need.has_links
-            && need.filter.as_ref().is_some_and(|filter| {
+        let is_urgent = !target.has_links
+            && target.filter.as_ref().is_some_and(|filter| {
                 pointer.get_issue_time().saturating_sub(filter.version.manifest().issue_time) > MAX_FILTER_LAG_SECONDS
             });
-        let snapshots = list_snapshots(download, pointer, target);
-        let numbers = Vec::from_iter(starts.iter().flat_map(|start| [start.get_number(), target]));
+        let snapshots = list_snapshots(download, pointer, target_number);
+        let numbers = Vec::from_iter(starts.iter().flat_map(|start| [start.get_number(), target_number]));
         let deltas = list_deltas(download, pointer, &numbers, &snapshots, is_urgent)?;
         let is_of_other_history = |id: VersionId| {
             let mut named = deltas.iter().flat_map(|delta| [delta.parent, delta.version]).chain([pointer.version]);
             named.any(|other| other.number == id.number && other != id.into())
         };
-        if need.served_id.is_some_and(is_of_other_history) {
+        if target.served_id.is_some_and(is_of_other_history) {
             return Ok(None);
         }
         starts.retain(|start| !is_of_other_history(start.version.id()));
         // A publisher that has missed versions has no file that leads to them.
-        let end_number = deltas.iter().map(|delta| delta.version.number).filter(|&number| number <= target).max();
-        let catalog = Catalog { snapshots: &snapshots, deltas: &deltas, end_number: end_number.unwrap_or(target) };
+        let end_number =
+            deltas.iter().map(|delta| delta.version.number).filter(|&number| number <= target_number).max();
+        let catalog =
+            Catalog { snapshots: &snapshots, deltas: &deltas, end_number: end_number.unwrap_or(target_number) };
         let (versions, now) =
             (Vec::from_iter(starts.iter().map(|start| start.version.id().into())), download.round_start);
         let held =
             Holdings { versions: &versions, has_recent_snapshot: snapshot_limit.is_reached(now.time), is_urgent };
         // The served version would need another snapshot.
-        let is_useless = need.held_number.zip(need.served_number).is_some_and(|(held_number, served_number)| {
-            target < held_number || served_number.saturating_sub(target) >= MIN_RESTORE_DISTANCE
+        let is_useless = target.held_number.zip(target.served_number).is_some_and(|(held_number, served_number)| {
+            target_number < held_number || served_number.saturating_sub(target_number) >= MIN_RESTORE_DISTANCE
         });
         Ok(match plan_download(&catalog, &held, download.backoff, now.time) {
             Plan::Deltas(version, route) => {
@@ -225,8 +231,12 @@ fn list_deltas(
 }
 
 /// Fails if a snapshot of `pointer` would take a client without links back to a history that a restore has abandoned.
-fn check_pointer_order(download: &Download<'_>, need: &Need, pointer: &FilterPointer) -> Result<(), DownloadError> {
-    let current = need.filter.as_ref().filter(|filter| !need.has_links && is_number_binding(download, filter));
+fn check_pointer_order(
+    download: &Download<'_>,
+    target: &DownloadTarget,
+    pointer: &FilterPointer,
+) -> Result<(), DownloadError> {
+    let current = target.filter.as_ref().filter(|filter| !target.has_links && is_number_binding(download, filter));
     let (current_number, number) = (current.map_or(0, VersionedFilter::get_number), pointer.version.number);
     if current_number > number {
         let cause =
@@ -242,8 +252,8 @@ fn is_number_binding(download: &Download<'_>, filter: &VersionedFilter) -> bool 
     filter.version.manifest().extension.is_some() && !download.shared.trust.is_revoked(filter.version.signer())
 }
 
-pub(super) fn is_pointer_old(pointer: &FilterPointer, need: &Need, now: Now) -> bool {
-    match need.served_number {
+pub(super) fn is_pointer_old(pointer: &FilterPointer, target: &DownloadTarget, now: Now) -> bool {
+    match target.served_number {
         Some(served) => served > pointer.version.number + MAX_LIVE_VERSIONS as u64,
         None => now.unix_seconds > pointer.get_issue_time().saturating_add(MAX_POINTER_AGE_SECONDS),
     }
@@ -253,12 +263,12 @@ pub(super) fn is_pointer_old(pointer: &FilterPointer, need: &Need, now: Now) -> 
 ///
 /// By replaying an old pointer a mirror could leave one client at a version of its own, which the client's next
 /// requests would show on any network. So an old pointer leads only to the start of one of the longest ranges.
-fn select_target(pointer: &FilterPointer, need: &Need, is_pointer_old: bool) -> u64 {
+fn select_target_number(pointer: &FilterPointer, target: &DownloadTarget, is_pointer_old: bool) -> u64 {
     let number = pointer.version.number;
     if is_pointer_old {
         number / MAX_DELTA_SPAN * MAX_DELTA_SPAN
     } else {
-        number.min(need.served_number.unwrap_or(number))
+        number.min(target.served_number.unwrap_or(number))
     }
 }
 
@@ -271,8 +281,8 @@ fn take_batch(mut route: Vec<DeltaEntry>) -> Vec<DeltaEntry> {
 }
 
 /// Returns the snapshots that are not past the version `target`, or else the oldest, each with its stored bytes.
-fn list_snapshots(download: &Download<'_>, pointer: &FilterPointer, target: u64) -> Vec<(SnapshotEntry, u64)> {
-    let count = pointer.snapshots.iter().filter(|entry| entry.version.number <= target).count().max(1);
+fn list_snapshots(download: &Download<'_>, pointer: &FilterPointer, target_number: u64) -> Vec<(SnapshotEntry, u64)> {
+    let count = pointer.snapshots.iter().filter(|entry| entry.version.number <= target_number).count().max(1);
     let get_stored_bytes = |file| match download.partials.get(&file) {
         Some(partial) => partial.verified_bytes,
         None => download.shared.store.get_partial_size(file),

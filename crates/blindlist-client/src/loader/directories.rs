@@ -9,7 +9,7 @@ use blindlist_runtime::{Now, Time, lock};
 use super::download::start_request;
 use super::{FilterLoader, MAX_RETRY_INTERVAL, has_left_network};
 use crate::prefilter::{DownloadError, DownloadFault};
-use crate::shared::Shared;
+use crate::shared::ClientState;
 
 const MIN_POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// The interval after the first response, and the longest. All clients ask while an operator is down.
@@ -24,7 +24,7 @@ pub(super) struct DirectoryPoll {
 
 impl FilterLoader {
     /// Passes the newest published directories to the links if they need them. Returns when to call it again.
-    pub(super) fn update_directories(&mut self, shared: &Shared, read_clock: &dyn Fn() -> Now) -> Time {
+    pub(super) fn update_directories(&mut self, shared: &ClientState, read_clock: &dyn Fn() -> Now) -> Time {
         if !lock(&shared.state).needs_directories {
             self.directory_poll.interval = Duration::ZERO;
             return Time::MAX;
@@ -58,7 +58,7 @@ impl FilterLoader {
 
     fn fetch_directories(
         &self,
-        shared: &Shared,
+        shared: &ClientState,
         location: &str,
         now: Now,
     ) -> Result<[Arc<Directory>; 2], DownloadError> {

@@ -13,7 +13,7 @@ use crate::prefilter::{
     DownloadError, DownloadFault, FetchRequest, Fetcher, FilterContents, ResponseReader, Snapshot, SnapshotOutput,
     VersionedFilter,
 };
-use crate::shared::Shared;
+use crate::shared::ClientState;
 
 const MAX_PARALLEL_REQUESTS: usize = 8;
 const MAX_CACHED_INDEX_COUNT: usize = 16;
@@ -45,7 +45,7 @@ pub(super) struct PartialSnapshot {
 
 impl PartialSnapshot {
     /// Keeps the intact chunks that an earlier run has stored.
-    fn open(shared: &Shared, file: FileId, chunks: &[FileId]) -> Self {
+    fn open(shared: &ClientState, file: FileId, chunks: &[FileId]) -> Self {
         let (mut output, mut bytes) = (shared.store.create_snapshot(Some(file)), Vec::new());
         let is_stored = |chunk: &&FileId| {
             bytes.resize(chunk.size as usize, 0);
@@ -58,7 +58,7 @@ impl PartialSnapshot {
 
 /// One attempt at one source.
 pub(super) struct Download<'a> {
-    pub shared: &'a Shared,
+    pub shared: &'a ClientState,
     pub fetcher: &'a dyn Fetcher,
     pub location: &'a str,
     pub backoff: &'a mut BackoffTable,

@@ -37,13 +37,13 @@ use blindlist_protocol::FilterPointer;
 use blindlist_runtime::{Now, Random, Time, lock};
 
 use self::backoff::{BackoffTable, SnapshotLimit};
-use self::catch_up::{CatchUp, Need, StepOutcome};
+use self::catch_up::{CatchUp, DownloadTarget, StepOutcome};
 use self::directories::DirectoryPoll;
 use self::download::{Download, PartialSnapshots, Progress};
 use self::waste::WasteTotal;
 use crate::Checker;
 use crate::prefilter::{ClockSkew, DownloadError, DownloadFault, Fetcher, VerifiedFilterFile, VersionedFilter};
-use crate::shared::Shared;
+use crate::shared::ClientState;
 
 const MIN_RETRY_INTERVAL: Duration = Duration::from_millis(250);
 const MAX_RETRY_INTERVAL: Duration = Duration::from_secs(60);
@@ -62,7 +62,7 @@ pub fn is_url(location: &str) -> bool {
 }
 
 /// Returns whether the running download belongs to a previous network.
-fn has_left_network(shared: &Shared, is_interrupted: &AtomicBool) -> bool {
+fn has_left_network(shared: &ClientState, is_interrupted: &AtomicBool) -> bool {
     if shared.poll_network.get().is_some_and(|poll_network| poll_network()) {
         shared.has_network_change.store(true, Ordering::Relaxed);
     }
@@ -83,7 +83,7 @@ fn fetch_dated_pointer(
     Ok((pointer, Now { unix_seconds, ..now }))
 }
 
-/// See [`Need::held_number`].
+/// See [`DownloadTarget::held_number`].
 fn get_held_number(checker: &Checker, served_number: Option<u64>, has_links: bool) -> Option<u64> {
     checker.get_filter_number().filter(|&number| has_links && served_number.is_none_or(|served| number <= served))
 }
@@ -188,10 +188,11 @@ impl FilterLoader {
             let directory_time = self.update_directories(shared, &read_clock);
             let now = read_clock();
             let listing_deadline = *self.listing_deadline.get_or_insert(now.time + LISTING_TIMEOUT);
-            let (mut need, is_needed) = self.read_need(checker, now);
-            need.is_listing_expected = self.has_links && need.served_number.is_none() && now.time < listing_deadline;
+            let (mut target, is_needed) = self.read_target(checker, now);
+            target.is_listing_expected =
+                self.has_links && target.served_number.is_none() && now.time < listing_deadline;
             let poll_interval = shared.trust.link_profile().freshness() / 2;
-            let filter_number = need.filter.as_ref().map(VersionedFilter::get_number);
+            let filter_number = target.filter.as_ref().map(VersionedFilter::get_number);
             self.record_filter_number(filter_number);
             if !is_needed {
                 // The client needs nothing while it adopts the result of a step, but may need the next one afterwards.
@@ -207,30 +208,30 @@ impl FilterLoader {
                 }
                 return directory_time.min(self.poll_time.max(listing_deadline)).min(now.time + 2 * poll_interval);
             }
-            if need.is_listing_expected && self.catch_up.pointer.is_some() {
+            if target.is_listing_expected && self.catch_up.pointer.is_some() {
                 return directory_time.min(listing_deadline);
             }
             if now.time < self.retry_time {
                 return directory_time.min(self.retry_time);
             }
             delay_download();
-            let result = self.run_limited_step(shared, &need, &read_clock);
+            let result = self.run_limited_step(shared, &target, &read_clock);
             if shared.is_stopped() {
                 return now.time;
             }
             let now = read_clock();
-            let held_number = get_held_number(checker, need.served_number, self.has_links);
+            let held_number = get_held_number(checker, target.served_number, self.has_links);
             let is_older = |filter: &VersionedFilter| Some(filter.get_number()) < held_number;
             if let Ok(StepOutcome::Complete(filter)) = &result
                 && !is_older(filter)
-                && need.filter.as_ref().is_none_or(|current| self.may_replace(shared, current, filter))
+                && target.filter.as_ref().is_none_or(|current| self.may_replace(shared, current, filter))
             {
                 self.install_filter(shared, filter.clone().into(), &read_clock);
             }
             match result {
                 Ok(StepOutcome::AwaitingListing) => {}
                 // It could replace a prefilter that still answers.
-                Ok(StepOutcome::Advanced(filter)) if need.filter.is_some() || is_older(&filter) => {}
+                Ok(StepOutcome::Advanced(filter)) if target.filter.is_some() || is_older(&filter) => {}
                 Ok(StepOutcome::Advanced(filter)) => self.install_filter(shared, filter.into(), &read_clock),
                 Ok(StepOutcome::Complete(_)) if self.is_outdated => {
                     let error = DownloadError::new(DownloadFault::Outdated, "no source has a current pointer");
@@ -251,7 +252,7 @@ impl FilterLoader {
     }
 
     /// Starts again after a change of network or of the sources, or for an update without links.
-    fn handle_interruption(&mut self, shared: &Shared, now: Now) {
+    fn handle_interruption(&mut self, shared: &ClientState, now: Now) {
         if self.is_interrupted.swap(false, Ordering::Relaxed) {
             if self.has_links {
                 self.forget_network(now)
@@ -267,7 +268,7 @@ impl FilterLoader {
     }
 
     /// Takes the client's filter sources, if it has any and they have changed.
-    fn adopt_sources(&mut self, shared: &Shared) {
+    fn adopt_sources(&mut self, shared: &ClientState) {
         let locations = lock(&shared.filter_sources).clone();
         if !locations.is_empty() && locations != self.locations {
             (self.sources, self.locations) = (create_sources(&locations), locations);
@@ -293,23 +294,23 @@ impl FilterLoader {
     ///
     /// A program with many clients passes it to [`Checker::install_verified_file`] of each. The next call continues from it.
     pub fn fetch_filter(&mut self, checker: &Checker, now: Now) -> Result<VerifiedFilterFile, DownloadError> {
-        let (need, _) = self.read_need(checker, now);
+        let (target, _) = self.read_target(checker, now);
         loop {
-            if let StepOutcome::Complete(filter) = self.try_sources(checker.get_shared(), &need, &|| now)? {
+            if let StepOutcome::Complete(filter) = self.try_sources(checker.get_shared(), &target, &|| now)? {
                 return Ok(filter.into());
             }
         }
     }
 
     /// Without links only saved manifests can show that a lower number is newer: a stolen key may sign the pointer.
-    fn may_replace(&self, shared: &Shared, current: &VersionedFilter, fetched: &VersionedFilter) -> bool {
+    fn may_replace(&self, shared: &ClientState, current: &VersionedFilter, fetched: &VersionedFilter) -> bool {
         let [present, next] = [current, fetched].map(|filter| filter.version.manifest());
         let is_older = !next.is_newer_than(present);
         current.version != fetched.version
             && (self.has_links || !is_older || shared.trust.is_revoked(current.version.signer()))
     }
 
-    pub(crate) fn install_filter(&self, shared: &Shared, file: VerifiedFilterFile, read_clock: &dyn Fn() -> Now) {
+    pub(crate) fn install_filter(&self, shared: &ClientState, file: VerifiedFilterFile, read_clock: &dyn Fn() -> Now) {
         if self.has_links {
             return shared.install_file(file);
         }
@@ -318,7 +319,7 @@ impl FilterLoader {
     }
 
     /// Also returns whether the client needs a download.
-    fn read_need(&self, checker: &Checker, now: Now) -> (Need, bool) {
+    fn read_target(&self, checker: &Checker, now: Now) -> (DownloadTarget, bool) {
         let (shared, status) = (checker.get_shared(), checker.get_status(now));
         let view = lock(&shared.view).clone();
         let filter = view.get_filter().filter(|_| !self.has_links || status.filter_version.is_some());
@@ -333,7 +334,7 @@ impl FilterLoader {
         });
         let follows_pointer =
             served_number.is_none() && now.time >= self.poll_time && (is_stale || is_cut_off || !self.has_links);
-        let need = Need {
+        let target = DownloadTarget {
             filter: filter.cloned(),
             held_number: get_held_number(checker, served_number, self.has_links),
             served_number,
@@ -341,14 +342,14 @@ impl FilterLoader {
             is_listing_expected: false,
             has_links: self.has_links,
         };
-        (need, status.needs_filter_file || follows_pointer)
+        (target, status.needs_filter_file || follows_pointer)
     }
 
     /// Runs [`try_sources`](Self::try_sources) within the total of failed downloads.
     fn run_limited_step(
         &mut self,
-        shared: &Shared,
-        need: &Need,
+        shared: &ClientState,
+        target: &DownloadTarget,
         read_clock: &dyn Fn() -> Now,
     ) -> Result<StepOutcome, DownloadError> {
         let (store, now) = (&*shared.store, read_clock());
@@ -356,7 +357,7 @@ impl FilterLoader {
         let result = if now.time < waste.start_time {
             Err(DownloadError::new(DownloadFault::BudgetExhausted, "failed downloads have exceeded their total"))
         } else {
-            self.try_sources(shared, need, read_clock)
+            self.try_sources(shared, target, read_clock)
         };
         let wasted_bytes =
             self.sources.iter_mut().map(|source| std::mem::take(&mut source.backoff.new_wasted_bytes)).sum();
@@ -374,12 +375,12 @@ impl FilterLoader {
     /// catch-up only if no later one has a newer prefilter.
     fn try_sources(
         &mut self,
-        shared: &Shared,
-        need: &Need,
+        shared: &ClientState,
+        target: &DownloadTarget,
         read_clock: &dyn Fn() -> Now,
     ) -> Result<StepOutcome, DownloadError> {
         self.is_outdated = false;
-        if let Some(filter) = self.catch_up.newest.as_ref().filter(|filter| need.is_served(filter)) {
+        if let Some(filter) = self.catch_up.newest.as_ref().filter(|filter| target.is_served(filter)) {
             return Ok(StepOutcome::Complete(filter.clone()));
         }
         let is_interrupted = Arc::clone(&self.is_interrupted);
@@ -412,7 +413,7 @@ impl FilterLoader {
             let mut age_seconds = 0;
             let result = pointer.and_then(|(pointer, now)| {
                 age_seconds = now.unix_seconds.saturating_sub(pointer.get_issue_time());
-                let result = self.catch_up.run_step(&mut download, need, &pointer, &mut self.snapshot_limit, now);
+                let result = self.catch_up.run_step(&mut download, target, &pointer, &mut self.snapshot_limit, now);
                 if result.as_ref().is_err_and(DownloadError::is_answer)
                     && download.backoff.failure_count > failure_count
                 {
@@ -424,7 +425,7 @@ impl FilterLoader {
                 self.retry_interval = MIN_RETRY_INTERVAL;
             }
             let error = match result {
-                Ok(StepOutcome::Complete(filter)) if self.catch_up.is_pointer_old || need.may_be_behind(&filter) => {
+                Ok(StepOutcome::Complete(filter)) if self.catch_up.is_pointer_old || target.may_be_behind(&filter) => {
                     are_all_old &= self.catch_up.is_pointer_old;
                     min_age_seconds = min_age_seconds.min(age_seconds);
                     old_filters.push(filter);

@@ -23,7 +23,7 @@ impl Checker {
 impl FilterLoader {
     /// Returns the fault of the first source, unless some source has a current pointer and its newest chunk list.
     fn probe_sources(&self, checker: &Checker, now: Now) -> Option<DownloadFault> {
-        let (shared, (need, _)) = (checker.get_shared(), self.read_need(checker, now));
+        let (shared, (target, _)) = (checker.get_shared(), self.read_target(checker, now));
         let probe_source = |location: &str| -> Result<SnapshotChunks, DownloadError> {
             let mut download = Download {
                 shared,
@@ -36,7 +36,7 @@ impl FilterLoader {
                 is_cancelled: &|| shared.is_stopped(),
             };
             let pointer = download.fetch_pointer(now)?;
-            let entry = pointer.snapshots.last().filter(|_| !is_pointer_old(&pointer, &need, now));
+            let entry = pointer.snapshots.last().filter(|_| !is_pointer_old(&pointer, &target, now));
             let entry = entry.ok_or_else(|| DownloadError::new(DownloadFault::Outdated, "the pointer is old"))?;
             download.fetch_index(entry.get_chunks_name(), entry.chunks)
         };

@@ -28,7 +28,7 @@ use crate::keys::KeyTracker;
 use crate::operator_link::OperatorLink;
 use crate::prefilter::{ClientStore, MemoryStore};
 use crate::profiles::ProfileTracker;
-use crate::shared::Shared;
+use crate::shared::ClientState;
 use crate::silence::OperatorSilence;
 use crate::slots::{FrameSource, SlotTracker};
 use crate::versions::VersionTracker;
@@ -41,7 +41,7 @@ const LOCK_RETRY_INTERVAL: Duration = Duration::from_micros(100);
 
 /// A client without I/O. It uses socket index 0.
 pub struct ClientNode {
-    pub(crate) shared: Arc<Shared>,
+    pub(crate) shared: Arc<ClientState>,
     executor: Arc<dyn Executor>,
     /// The clock of the executor's jobs. Without one they use the time of their submission.
     pub(crate) read_clock: Option<fn() -> Now>,
@@ -145,7 +145,7 @@ impl ClientNode {
                 &mut *random,
             )
         });
-        let shared = Arc::new(Shared::new(Arc::clone(&trust), store, &options));
+        let shared = Arc::new(ClientState::new(Arc::clone(&trust), store, &options));
         let checker = Checker::new(Arc::clone(&shared));
         let mut node = Self {
             executor,

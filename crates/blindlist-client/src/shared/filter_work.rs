@@ -6,9 +6,9 @@ use std::mem;
 
 use blindlist_runtime::{Now, lock};
 
-use super::Shared;
+use super::ClientState;
 
-impl Shared {
+impl ClientState {
     /// Does all the work that the link thread has left in the queue's state.
     pub fn run_filter_work(&self, read_clock: impl Fn() -> Now) {
         let (files, statements) = {

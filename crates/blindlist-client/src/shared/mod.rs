@@ -22,7 +22,7 @@ use crate::{
 };
 
 /// The link thread only ever tries these locks, so that no send waits for a caller.
-pub(crate) struct Shared {
+pub(crate) struct ClientState {
     pub trust: Arc<Trust>,
     /// See [`ClientOptions::check_timeout`].
     fixed_timeout: Option<Duration>,
@@ -91,14 +91,14 @@ pub(crate) struct QueueState {
     /// The files that the filter worker must apply, in order.
     pub filter_updates: Vec<VerifiedFilterFile>,
     pub faults: Faults,
-    /// Whether the links ask the loader for [`Shared::published_directories`].
+    /// Whether the links ask the loader for [`ClientState::published_directories`].
     pub needs_directories: bool,
     /// Whether exactly one operator has stopped responding, so that the links learn of no new version.
     pub is_operator_silent: bool,
     pub unsaved_statements: Vec<Signed<KeyStatement>>,
 }
 
-impl Shared {
+impl ClientState {
     pub fn new(trust: Arc<Trust>, store: Arc<dyn ClientStore>, options: &ClientOptions) -> Self {
         let link_profile = trust.link_profile();
         let timeout = options.check_timeout.unwrap_or_else(|| get_default_timeout(link_profile));

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use blindlist_runtime::{Now, Time, lock};
 
-use super::Shared;
+use super::ClientState;
 use crate::queue::{Check, Hash, MAX_CALLERS};
 use crate::view::ReadMatches;
 use crate::{CallerId, Refusal};
@@ -41,12 +41,12 @@ pub(crate) struct PendingReads {
     readers: Mutex<Readers>,
     has_ended: Condvar,
     /// The client, and the clock of its threads. Without them a check reads on its own thread.
-    pub client: OnceLock<(Weak<Shared>, ReadClock)>,
+    pub client: OnceLock<(Weak<ClientState>, ReadClock)>,
 }
 
 impl PendingReads {
     /// Starts `check` again once its blocks have been read.
-    pub fn submit_check(self: &Arc<Self>, shared: &Shared, now: Time, check: Check) {
+    pub fn submit_check(self: &Arc<Self>, shared: &ClientState, now: Time, check: Check) {
         let (mut readers, caller) = (lock(&self.readers), check.caller);
         let weight = readers
             .by_caller

@@ -16,7 +16,7 @@ use super::state_directory::StateDirectory;
 use super::{StartError, SystemFetcher};
 use crate::prefilter::ClientStore;
 use crate::queue::CheckMode;
-use crate::shared::{Notifier, Shared};
+use crate::shared::{ClientState, Notifier};
 use crate::{CallerId, CheckResult, Checker, ClientNode, ClientOptions, VerifiedConfig};
 
 /// In a filter source, stands for the number that the deployment was created with.
@@ -66,7 +66,7 @@ impl Client {
         let (job_sender, jobs) = mpsc::channel();
         let executor = Arc::new(WorkerExecutor { jobs: job_sender, worker: Notifier::default() });
         let (node, checker) = if options.disable_links {
-            let mut shared = Shared::new(store.load_trust(&trust), store, &options);
+            let mut shared = ClientState::new(store.load_trust(&trust), store, &options);
             shared.has_links = false;
             (None, Checker::new(shared.into()))
         } else {

@@ -13,7 +13,7 @@ use blindlist_runtime::{Executor, Job, OsRandom, Random, Time, lock, lower_threa
 use super::SystemFetcher;
 use super::file_store::FileStore;
 use crate::prefilter::VersionedFilter;
-use crate::shared::{Notifier, Shared};
+use crate::shared::{ClientState, Notifier};
 use crate::{Checker, FilterLoader, Refusal};
 
 const RESTART_DELAY: Duration = Duration::from_secs(3);
@@ -37,7 +37,7 @@ impl Executor for WorkerExecutor {
 }
 
 /// Stops the client when a thread that it cannot restart ends, so that it reports that protection is off.
-struct StopGuard<'a>(&'a Shared);
+struct StopGuard<'a>(&'a ClientState);
 
 impl Drop for StopGuard<'_> {
     fn drop(&mut self) {
@@ -46,7 +46,7 @@ impl Drop for StopGuard<'_> {
 }
 
 /// Starts the thread that delivers deferred answers and refuses checks at their deadlines. It never waits for the disk.
-pub(super) fn spawn_queue_worker(shared: &Arc<Shared>) -> io::Result<JoinHandle<()>> {
+pub(super) fn spawn_queue_worker(shared: &Arc<ClientState>) -> io::Result<JoinHandle<()>> {
     let thread_shared = Arc::clone(shared);
     spawn_notified_thread("blindlist-queue", &shared.queue_worker, move || {
         let _guard = StopGuard(&thread_shared);
@@ -63,7 +63,7 @@ pub(super) fn spawn_queue_worker(shared: &Arc<Shared>) -> io::Result<JoinHandle<
 }
 
 /// Starts the thread that runs `jobs` and scrubs the snapshot.
-pub(super) fn spawn_worker(shared: &Arc<Shared>, jobs: mpsc::Receiver<Job>) -> io::Result<JoinHandle<()>> {
+pub(super) fn spawn_worker(shared: &Arc<ClientState>, jobs: mpsc::Receiver<Job>) -> io::Result<JoinHandle<()>> {
     let thread_shared = Arc::clone(shared);
     spawn_notified_thread("blindlist-filter", &shared.filter_worker, move || {
         let _guard = StopGuard(&thread_shared);
@@ -82,7 +82,7 @@ pub(super) fn spawn_worker(shared: &Arc<Shared>, jobs: mpsc::Receiver<Job>) -> i
 }
 
 /// Makes the link thread ask for a new snapshot if one of the blocks of `round` is damaged.
-fn scrub_filter(shared: &Shared, round: u64) {
+fn scrub_filter(shared: &ClientState, round: u64) {
     let Some(filter) = lock(&shared.view).get_filter().cloned() else { return };
     if filter.contents.filter.scrub_snapshot(round).is_err() {
         shared.filters.remove_filter(filter.version.id());
@@ -96,7 +96,7 @@ fn scrub_filter(shared: &Shared, round: u64) {
 /// What the loader's thread needs.
 #[derive(Clone)]
 pub(super) struct LoaderTask {
-    pub shared: Arc<Shared>,
+    pub shared: Arc<ClientState>,
     pub store: Option<Arc<FileStore>>,
     pub fetcher: Arc<SystemFetcher>,
     /// Set for new links, for new filter sources and, without links, for each update.
@@ -144,7 +144,7 @@ impl LoaderTask {
     }
 }
 
-fn install_stored_filter(shared: &Shared, loader: &FilterLoader, filter: VersionedFilter) {
+fn install_stored_filter(shared: &ClientState, loader: &FilterLoader, filter: VersionedFilter) {
     let number = filter.get_number();
     loader.install_filter(shared, filter.into(), &read_clock);
     // Until the link thread has taken the file, the status asks for a snapshot.

@@ -9,7 +9,7 @@ use blindlist_protocol::{
 };
 use serde::{Deserialize, Serialize};
 
-use super::{Site, SitePlan};
+use super::{DeploymentDirectory, SitePlan};
 use crate::config::{NodeFile, WorkerSection, create_invalid_file_error, read_toml, replace_toml};
 
 /// The path from a node's configuration file to the site directory.
@@ -28,7 +28,7 @@ pub(super) fn relocate_path(path: &Path) -> PathBuf {
     Path::new(SITE_FROM_CONFIG).join(path)
 }
 
-impl Site {
+impl DeploymentDirectory {
     /// Writes the addresses that the other two parties need, and returns the file's path.
     pub fn write_addresses(&self, plan: &SitePlan) -> Result<PathBuf, ApiError> {
         let nodes = plan.iter_nodes().filter(|(node, _)| matches!(node.role, Role::Publisher | Role::Store));

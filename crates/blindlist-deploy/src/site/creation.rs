@@ -9,7 +9,7 @@ use blindlist_api::error::wrap_file_error;
 use blindlist_protocol::{CellMembers, DeploymentSpec, NodeId, Party, Role};
 use toml::Value;
 
-use super::{Site, SiteFile, SitePlan, check_absent, get_site_name};
+use super::{DeploymentDirectory, SiteFile, SitePlan, check_absent, get_site_name};
 use crate::config::{create_invalid_file_error, read_text, replace_toml};
 use crate::durable_file::{PUBLIC_MODE, create_file};
 use crate::placement::create_placement_error;
@@ -30,7 +30,7 @@ pub struct SiteOptions {
     pub address_file: Option<PathBuf>,
 }
 
-impl Site {
+impl DeploymentDirectory {
     /// Writes `site.toml` with the party's hosts of `placement`, the spec, the addresses and an operator's ticket key.
     pub fn create(
         &self,

@@ -9,10 +9,10 @@ use blindlist_api::error::wrap_file_error;
 use blindlist_protocol::{Role, SocketPurpose};
 use serde_json::{Value, json};
 
-use super::{Site, SitePlan};
+use super::{DeploymentDirectory, SitePlan};
 use crate::durable_file::{PUBLIC_MODE, update_file};
 
-impl Site {
+impl DeploymentDirectory {
     /// Writes `firewall.csv`, and a Prometheus `file_sd` file for each host.
     pub(super) fn write_inventory(&self, plan: &SitePlan) -> Result<(), ApiError> {
         let mut targets = BTreeMap::<_, Vec<_>>::new();

@@ -11,10 +11,10 @@ use blindlist_protocol::{
 use serde::de::DeserializeOwned;
 
 use super::signer_state::SignerState;
-use super::{RootKey, Site, SitePlan};
+use super::{DeploymentDirectory, RootKey, SitePlan};
 use crate::config::{create_invalid_file_error, get_key_statement_file, get_link_profiles_file, read_toml};
 
-/// What [`Site::revoke_keys`] invalidates.
+/// What [`DeploymentDirectory::revoke_keys`] invalidates.
 pub struct Revocation {
     /// These node keys.
     pub keys: BTreeSet<PublicKey>,
@@ -26,7 +26,7 @@ pub struct Revocation {
     pub retires_previous_root: bool,
 }
 
-impl Site {
+impl DeploymentDirectory {
     /// Returns the verified statement of `party`, which is empty if the site has none.
     pub fn read_key_statement(&self, party: Party) -> Result<KeyStatement, ApiError> {
         let (path, root) = (self.get_key_statement_file(party), self.read_first_root(party)?);

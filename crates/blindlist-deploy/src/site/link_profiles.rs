@@ -6,10 +6,10 @@ use blindlist_api::ApiError;
 use blindlist_protocol::{DeploymentSpec, LinkProfiles, Party, Signed};
 use blindlist_server::create_batch_layout;
 
-use super::{RootKey, Site};
+use super::{DeploymentDirectory, RootKey};
 use crate::config::{create_invalid_file_error, get_link_profiles_file, read_link_profiles, read_toml, replace_toml};
 
-impl Site {
+impl DeploymentDirectory {
     /// Returns the verified link profiles, which without their file are those of the generation.
     pub fn read_link_profiles(&self) -> Result<LinkProfiles, ApiError> {
         let trust_file = self.get_public_file("trust");

@@ -4,10 +4,10 @@ use blindlist_api::ApiError;
 use blindlist_protocol::{Directory, NodeId, NodeSecret, Operator, Signed, Topology};
 use blindlist_runtime::{OsRandom, read_clock};
 
-use super::{RootKey, Site};
+use super::{DeploymentDirectory, RootKey};
 use crate::config::{read_secret_toml, read_toml, replace_secret_toml, replace_toml};
 
-impl Site {
+impl DeploymentDirectory {
     /// Writes new keys for `node`, with the expiry and the ticket key of `sibling`.
     pub fn create_node_secret(&self, key: &RootKey, node: NodeId, sibling: NodeId) -> Result<(), ApiError> {
         let (root, sibling) =

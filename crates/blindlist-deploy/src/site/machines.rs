@@ -9,7 +9,7 @@ use blindlist_protocol::{CellMembers, NodeId, Role, Topology};
 use serde::Serialize;
 use toml_edit::{DocumentMut, Item, Value};
 
-use super::{Site, SiteFile, SitePlan};
+use super::{DeploymentDirectory, SiteFile, SitePlan};
 use crate::config::{create_invalid_file_error, read_text};
 use crate::durable_file::{PUBLIC_MODE, replace_file};
 use crate::pool_size::{plan_addition, plan_removal};
@@ -35,7 +35,7 @@ struct Edit<'a> {
     hosts: BTreeMap<NodeId, String>,
 }
 
-impl Site {
+impl DeploymentDirectory {
     /// Gives `machine` a worker and one member of each new group, and returns the new plan.
     pub fn add_machine(&self, plan: &SitePlan, machine: NewMachine) -> Result<SitePlan, ApiError> {
         let (mut edit, NewMachine { name, address, zone, cell_index }) = (Edit::new(plan)?, machine);

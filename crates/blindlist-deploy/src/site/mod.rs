@@ -114,11 +114,11 @@ impl SiteFile {
 
 /// A site directory. All state is in its files.
 #[derive(Clone, Debug)]
-pub struct Site {
+pub struct DeploymentDirectory {
     directory: PathBuf,
 }
 
-impl Site {
+impl DeploymentDirectory {
     /// Refers to the site in `directory`, which need not exist.
     pub fn new(directory: &Path) -> Self {
         Self { directory: directory.to_owned() }

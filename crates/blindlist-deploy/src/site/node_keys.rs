@@ -8,7 +8,7 @@ use blindlist_protocol::{Delegation, KeyStatement, NodeId, NodeSecret, PublicKey
 use blindlist_runtime::OsRandom;
 use serde::{Deserialize, Serialize};
 
-use super::{Site, check_absent};
+use super::{DeploymentDirectory, check_absent};
 use crate::config::{
     create_invalid_file_error, read_secret_toml, read_toml, replace_secret_toml, replace_toml, write_secret_toml,
 };
@@ -72,7 +72,7 @@ struct TicketKey {
     ticket_key: SecretKey,
 }
 
-impl Site {
+impl DeploymentDirectory {
     /// Creates the key that an operator's frontends share, and returns its path. The file must not exist.
     pub fn create_ticket_key(&self) -> Result<PathBuf, ApiError> {
         let path = self.get_ticket_key_file();

@@ -15,7 +15,7 @@ use blindlist_server::read_stored_statements;
 use serde_json::{Value, json};
 
 use super::remote::{HostRequest, HostUpdate, NodeKeyState};
-use super::{KeyMode, Site, SiteFile};
+use super::{DeploymentDirectory, KeyMode, SiteFile};
 use crate::config::{NodeFile, create_invalid_file_error, read_toml};
 use crate::durable_file::{PUBLIC_MODE, SECRET_MODE, update_file};
 use crate::map_in_parallel;
@@ -28,7 +28,7 @@ pub fn receive_request(root: &Path, mut input: impl BufRead, unix_seconds: u64) 
         HostRequest::Update(update) => json!(apply_update(root, &update, input, unix_seconds)?),
         HostRequest::GetHistories { site_name, nodes } => {
             check_relative_path(&site_name)?;
-            json!(Site::new(&root.join(site_name)).read_stored_histories(&nodes)?)
+            json!(DeploymentDirectory::new(&root.join(site_name)).read_stored_histories(&nodes)?)
         }
         HostRequest::GetReports(ports) => {
             json!(map_in_parallel(ports, |port| fetch_status::<Value>((Ipv4Addr::LOCALHOST, port).into()).ok()))
@@ -55,7 +55,7 @@ fn apply_update(
         .and_then(|()| fs::File::open(root))
         .and_then(|directory| directory.lock().map(|()| directory))
         .map_err(wrap_file_error("lock", root))?;
-    let site = Site::new(&root.join(&update.site_name));
+    let site = DeploymentDirectory::new(&root.join(&update.site_name));
     site.check_identity(update)?;
     site.check_pushed_statement(update)?;
     for (path, text) in &update.files {
@@ -74,7 +74,7 @@ fn apply_update(
     Ok(states)
 }
 
-impl Site {
+impl DeploymentDirectory {
     /// Refuses the files of another party, which a mistaken host name would send, and those of another deployment.
     fn check_identity(&self, update: &HostUpdate) -> Result<(), ApiError> {
         let read_tables = |path: &str| {

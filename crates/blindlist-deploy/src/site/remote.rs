@@ -19,7 +19,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::node_keys::KeyRequest;
-use super::{KeyMode, SeedOutcome, Site, SitePlan, get_site_name};
+use super::{DeploymentDirectory, KeyMode, SeedOutcome, SitePlan, get_site_name};
 use crate::config::{read_text, replace_toml};
 use crate::map_in_parallel;
 use crate::reports::StatusReport;
@@ -64,7 +64,7 @@ impl NodeKeyState {
     }
 }
 
-impl Site {
+impl DeploymentDirectory {
     /// Sends `host` the files of its `nodes`, and stores the key request of each.
     ///
     /// The host creates missing keys, installs the delegations of its keys, and gives the file `seed` to nodes without data.

@@ -6,11 +6,11 @@ use blindlist_api::ApiError;
 use blindlist_protocol::{HistoryCertificate, Manifest, NodeId, Party, RestoreDeclaration, Role, Signed};
 
 use super::remote::HostRequest;
-use super::{RootKey, Site, SitePlan, get_site_name};
+use super::{DeploymentDirectory, RootKey, SitePlan, get_site_name};
 use crate::config::{NodeFile, read_toml, replace_toml};
 use crate::{StoredHistory, create_restore_declaration, map_in_parallel};
 
-impl Site {
+impl DeploymentDirectory {
     /// Asks the party's stores or publishers what they hold, and writes the request to restore `base`.
     ///
     /// The serial is the lowest one that is at least `min_serial` and that the site knows to be unused.

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use super::node_keys::KeyRequest;
 use super::signer_state::SignerState;
-use super::{Site, SitePlan, check_absent};
+use super::{DeploymentDirectory, SitePlan, check_absent};
 use crate::config::{
     create_invalid_file_error, read_secret_toml, read_toml, replace_toml, write_secret_toml, write_toml,
 };
@@ -41,12 +41,12 @@ impl RootKey {
     }
 
     /// Returns the secret if it is the newest root of `party`, and gives `site` the statement beside the key.
-    pub(super) fn get_secret(&self, site: &Site, party: Party) -> Result<&SecretKey, ApiError> {
+    pub(super) fn get_secret(&self, site: &DeploymentDirectory, party: Party) -> Result<&SecretKey, ApiError> {
         SignerState::open(site, self, party)?.save_files(&self.root_key).map(|()| &self.root_key)
     }
 }
 
-impl Site {
+impl DeploymentDirectory {
     /// Writes a new root key to `secret_path` and its public key to the site. Neither file may exist.
     pub fn create_root_key(&self, party: Party, secret_path: &Path) -> Result<PublicKey, ApiError> {
         let public_path = self.get_root_file(party);

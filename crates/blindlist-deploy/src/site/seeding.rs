@@ -12,7 +12,7 @@ use blindlist_runtime::{Disk, FileDisk};
 use blindlist_server::{SEED_FILE_NAME, list_version_files, read_history_serial, write_next_history};
 use serde::{Deserialize, Serialize};
 
-use super::Site;
+use super::DeploymentDirectory;
 use crate::config::NodeFile;
 use crate::durable_file::{link_file, replace_file_with};
 
@@ -58,7 +58,7 @@ fn select_outcome(files: &[(ShortVersionId, bool)], seed: ShortVersionId, is_run
     }
 }
 
-impl Site {
+impl DeploymentDirectory {
     /// Gives the seed file of `version` to each of `nodes` that is stopped and has no saved version.
     ///
     /// If the site has the certificate of its restore, the versions of an earlier history do not count.

@@ -11,7 +11,7 @@ use blindlist_protocol::{Delegation, KeyId, KeyStatement, MinKeySerial, Party, S
 use blindlist_runtime::OsRandom;
 use serde::{Deserialize, Serialize};
 
-use super::{RootKey, Site, SitePlan, get_site_name};
+use super::{DeploymentDirectory, RootKey, SitePlan, get_site_name};
 use crate::config::{create_invalid_file_error, read_toml, replace_toml};
 
 const FORMAT_VERSION: u8 = 2;
@@ -30,7 +30,7 @@ struct StateFile {
 }
 
 pub(super) struct SignerState<'a> {
-    site: &'a Site,
+    site: &'a DeploymentDirectory,
     path: PathBuf,
     file: StateFile,
     /// Those of `statement` before this command.
@@ -40,7 +40,7 @@ pub(super) struct SignerState<'a> {
 
 impl<'a> SignerState<'a> {
     /// Merges the file beside `key` with the statement of `site`. Fails unless `key` is the newest root of `party`.
-    pub fn open(site: &'a Site, key: &RootKey, party: Party) -> Result<Self, ApiError> {
+    pub fn open(site: &'a DeploymentDirectory, key: &RootKey, party: Party) -> Result<Self, ApiError> {
         let mut statement = site.read_key_statement(party)?;
         // Several parties or deployments may keep their root keys in one directory.
         let [path, ledger_path] = ["signer-state", "key-ledger"]

@@ -11,7 +11,7 @@ use blindlist_api::ProcessName;
 use blindlist_api::publisher_api::{Command, TableSize, send_command};
 use blindlist_deploy::config::{read_toml, replace_toml};
 use blindlist_deploy::reports::{AnyReport, RoleReport, StatusReport};
-use blindlist_deploy::site::{RootKey, Site};
+use blindlist_deploy::site::{DeploymentDirectory, RootKey};
 use blindlist_protocol::{
     ConfigError, GroupMove, LinkProfile, LinkProfiles, NodeId, Operator, Party, ProfileChange, Role, Topology,
 };
@@ -88,8 +88,8 @@ impl LocalCluster {
         Ok(Resize { cluster: self, timeout, size, link_profile, saved_version, _lock })
     }
 
-    pub(super) fn get_site(&self) -> Site {
-        Site::new(self.directory())
+    pub(super) fn get_site(&self) -> DeploymentDirectory {
+        DeploymentDirectory::new(self.directory())
     }
 
     fn read_topologies(&self) -> Result<[Topology; 2], ClusterError> {

@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use blindlist_deploy::RestartChecker;
 use blindlist_deploy::reports::StatusReport;
-use blindlist_deploy::site::Site;
+use blindlist_deploy::site::DeploymentDirectory;
 #[cfg(feature = "tools")]
 use blindlist_launcher::LocalCluster;
 use blindlist_protocol::{DeploymentSpec, NodeId, ProfileListing};
@@ -51,7 +51,7 @@ impl NodeReports {
                 is_loopback_cluster,
             });
         }
-        let site = Site::new(directory);
+        let site = DeploymentDirectory::new(directory);
         let missing = if cfg!(feature = "tools") { "neither site.toml nor cluster.toml" } else { "no site.toml" };
         ensure!(site.has_site_file(), "{} has {missing}", directory.display());
         let plan = site.read_plan()?;

@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::process::{Command, Stdio};
 use std::time::{Duration, Instant};
 
-use blindlist_deploy::site::Site;
+use blindlist_deploy::site::DeploymentDirectory;
 
 use crate::harness::{Fixture, run_command, wait_until};
 use crate::load::run_under_load;
@@ -46,7 +46,8 @@ fn fetch_value(address: SocketAddr, name: &str, label: &str) -> f64 {
 }
 
 fn list_server_addresses(rehearsal: &Rehearsal) -> BTreeMap<String, SocketAddr> {
-    let plans = ["publisher/g1", "a/g1", "b/g1"].map(|site| Site::new(&rehearsal.get_path(site)).read_plan().unwrap());
+    let plans = ["publisher/g1", "a/g1", "b/g1"]
+        .map(|site| DeploymentDirectory::new(&rehearsal.get_path(site)).read_plan().unwrap());
     let nodes = plans.iter().flat_map(|plan| plan.iter_nodes().map(move |(node, _)| (plan, node)));
     nodes.map(|(plan, node)| (node.to_string(), plan.get_management_address(node))).collect()
 }

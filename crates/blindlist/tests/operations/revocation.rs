@@ -1,6 +1,6 @@
 //! A revocation holds during a rotation, whatever the hosts are called, and after files are restored from a backup.
 
-use blindlist_deploy::site::Site;
+use blindlist_deploy::site::DeploymentDirectory;
 use blindlist_protocol::{Delegation, KeyStatement, NodeId, Operator, Party, Role};
 
 use crate::harness::Outcome;
@@ -15,11 +15,13 @@ fn revoke_keys(rehearsal: &Rehearsal, selection: &str) -> Outcome {
 }
 
 fn read_store_delegation(rehearsal: &Rehearsal, index: usize) -> Delegation {
-    Site::new(&rehearsal.get_path("a/g1")).read_delegation(NodeId::new(Operator::A, Role::Store, index)).unwrap()
+    DeploymentDirectory::new(&rehearsal.get_path("a/g1"))
+        .read_delegation(NodeId::new(Operator::A, Role::Store, index))
+        .unwrap()
 }
 
 fn read_statement(rehearsal: &Rehearsal) -> KeyStatement {
-    Site::new(&rehearsal.get_path("a/g1")).read_key_statement(Party::A).unwrap()
+    DeploymentDirectory::new(&rehearsal.get_path("a/g1")).read_key_statement(Party::A).unwrap()
 }
 
 fn list_revoked_stores(rehearsal: &Rehearsal) -> [bool; 3] {
@@ -215,7 +217,7 @@ fn restored_site_signs_no_replaced_key_and_no_used_directory_serial() {
 #[test]
 fn signature_for_a_replaced_publisher_host_revokes_the_lost_key() {
     let rehearsal = Rehearsal::configure("");
-    let site = Site::new(&rehearsal.get_path("publisher/g1"));
+    let site = DeploymentDirectory::new(&rehearsal.get_path("publisher/g1"));
     let read_delegation = || site.read_delegation(NodeId::new_publisher(0)).unwrap();
     for _ in 0..2 {
         let lost = read_delegation();

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use blindlist_api::ProcessName;
 use blindlist_deploy::RestartChecker;
 use blindlist_deploy::reports::StatusReport;
-use blindlist_deploy::site::Site;
+use blindlist_deploy::site::DeploymentDirectory;
 
 use crate::harness::{Fixture, create_command, run_command, wait_until};
 use crate::rehearsal::Rehearsal;
@@ -81,7 +81,7 @@ fn restart_stops_at_a_host_that_is_unsafe_or_does_not_come_back() {
 #[test]
 fn incomplete_report_or_lagging_store_permits_no_restart_that_depends_on_it() {
     let rehearsal = Rehearsal::start("");
-    let plan = Site::new(&rehearsal.get_path("a/g1")).read_plan().unwrap();
+    let plan = DeploymentDirectory::new(&rehearsal.get_path("a/g1")).read_plan().unwrap();
     let parse_node = |name: &str| name.parse::<ProcessName>().unwrap().get_node().unwrap();
     let is_safe = |reports: &BTreeMap<String, StatusReport>, stopping: &str| {
         let checker = RestartChecker::new(

@@ -6,7 +6,7 @@ use std::borrow::Cow;
 
 use super::vocabulary::{IndicatorType, Keyword, Verdict, is_withdrawal, parse_flag, parse_threat_type};
 use super::{CONTAINER_VALUES, Cell, Column, ColumnLayout, Role, meets_condition};
-use crate::cancellations::Doubt;
+use crate::cancellations::Ambiguity;
 use crate::entry::{EntryBuffer, Fields};
 use crate::error::{quote_name, quote_names};
 use crate::location::{contains_any, parse_location, trim_padding};
@@ -167,7 +167,7 @@ impl ColumnLayout {
                 && let Ok(text) = self.select_location(row)
                 && let Ok(location) = parse_location(&text)
             {
-                buffer.add_doubt(&location, Doubt::RejectedValue { column: name.into(), value: value.into() });
+                buffer.add_ambiguity(&location, Ambiguity::RejectedValue { column: name.into(), value: value.into() });
             }
             return Err(SkipReason::RowFilter.into());
         }
@@ -220,7 +220,7 @@ impl ColumnLayout {
             };
             buffer.cancellations.add_withdrawals(location.list_hashes(), buffer.position);
             if self.has_time_column && self.settings.conflict_winner.is_none() {
-                buffer.add_doubt(&location, Doubt::UnorderedWithdrawal);
+                buffer.add_ambiguity(&location, Ambiguity::UnorderedWithdrawal);
             }
         }
         // In an update this is a delete under a misnamed `op` column, which deletes nothing.

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use anyhow::{Result, ensure};
 use blindlist_deploy::config::read_toml;
 use blindlist_deploy::map_in_parallel;
-use blindlist_deploy::site::{KeyMode, RootKey, Site, SiteOptions};
+use blindlist_deploy::site::{DeploymentDirectory, KeyMode, RootKey, SiteOptions};
 use blindlist_protocol::Party;
 use blindlist_runtime::read_clock;
 
@@ -65,14 +65,14 @@ pub struct PushArguments {
     nodes: NodeSelection,
 }
 
-pub fn create_site(site: &Site, arguments: SiteArguments) -> Result<()> {
+pub fn create_site(site: &DeploymentDirectory, arguments: SiteArguments) -> Result<()> {
     let SiteArguments { party, plan, addresses: address_file, base_port, data_root, remote_command } = arguments;
     let options = SiteOptions { party: Party::ALL[party as usize], base_port, data_root, remote_command, address_file };
     let plan = site.create(&read_toml(&plan.join("spec.toml"))?, &read_toml(&plan.join("placement.toml"))?, options)?;
     print_line(format_args!("placed {} nodes on {} hosts", plan.iter_nodes().count(), plan.file.hosts.len()))
 }
 
-pub fn sign_site(site: &Site, arguments: SignArguments) -> Result<()> {
+pub fn sign_site(site: &DeploymentDirectory, arguments: SignArguments) -> Result<()> {
     let (plan, key_path) = (site.read_plan()?, &arguments.key.root_key);
     let not_after = arguments.validity.get_not_after(DEFAULT_DELEGATION_DAYS)?;
     if arguments.new_root {
@@ -100,7 +100,7 @@ pub fn sign_site(site: &Site, arguments: SignArguments) -> Result<()> {
     print_line(format_args!("wrote {}", path.display()))
 }
 
-pub fn push_site(site: &Site, arguments: PushArguments) -> Result<()> {
+pub fn push_site(site: &DeploymentDirectory, arguments: PushArguments) -> Result<()> {
     let (plan, nodes) = select_nodes(site, &arguments.nodes)?;
     ensure!(plan.file.remote_command.is_some(), "site.toml has no remote_command; see `init site --help`");
     plan.check_placement()?;

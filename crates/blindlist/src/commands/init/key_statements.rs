@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
-use blindlist_deploy::site::{Revocation, RootKey, Site};
+use blindlist_deploy::site::{DeploymentDirectory, Revocation, RootKey};
 use blindlist_protocol::{Digest, Party, PublicKey, VersionId};
 use serde::Deserialize;
 use serde::de::value::{Error, StrDeserializer};
@@ -47,7 +47,7 @@ fn parse_version_id(text: &str) -> Result<VersionId> {
     Ok(VersionId { number: number.parse()?, digest: Digest::deserialize(StrDeserializer::<Error>::new(digest))? })
 }
 
-pub fn revoke_keys(site: &Site, arguments: RevokeArguments) -> Result<()> {
+pub fn revoke_keys(site: &DeploymentDirectory, arguments: RevokeArguments) -> Result<()> {
     let RevokeArguments { root, keys, saved_version, previous_root, nodes: selection } = arguments;
     let (plan, root) = (site.read_plan()?, RootKey::read(&root.root_key)?);
     let nodes = selection.resolve(&Vec::from_iter(plan.iter_nodes()))?.unwrap_or_default();
@@ -63,14 +63,14 @@ pub fn revoke_keys(site: &Site, arguments: RevokeArguments) -> Result<()> {
     print_statement(site, plan.file.party)
 }
 
-pub fn rotate_root(site: &Site, arguments: RotateRootArguments) -> Result<()> {
+pub fn rotate_root(site: &DeploymentDirectory, arguments: RotateRootArguments) -> Result<()> {
     let party = site.read_plan()?.file.party;
     site.rotate_root(&RootKey::read(&arguments.root.root_key)?, party, &arguments.new_root_key)?;
     print_line(format_args!("root key of {party}: {}", site.read_root(party)?))?;
     print_statement(site, party)
 }
 
-fn print_statement(site: &Site, party: Party) -> Result<()> {
+fn print_statement(site: &DeploymentDirectory, party: Party) -> Result<()> {
     let (path, serial) = (site.get_key_statement_file(party), site.read_key_statement(party)?.get_serial());
     print_line(format_args!("wrote {} with serial {serial}", path.display()))
 }

@@ -1,7 +1,7 @@
 //! `init link-profile`: the publisher's part in a change of the link profile. `docs/operations.md` has the procedure.
 
 use anyhow::Result;
-use blindlist_deploy::site::{RootKey, Site};
+use blindlist_deploy::site::{DeploymentDirectory, RootKey};
 use blindlist_protocol::LinkProfiles;
 
 use super::RootKeyArgument;
@@ -22,7 +22,7 @@ pub struct Arguments {
     finish: bool,
 }
 
-pub fn sign_link_profiles(site: &Site, arguments: Arguments) -> Result<()> {
+pub fn sign_link_profiles(site: &DeploymentDirectory, arguments: Arguments) -> Result<()> {
     let (key, present) = (RootKey::read(&arguments.key.root_key)?, site.read_link_profiles()?);
     let profiles = match arguments.profile.create_change().derive_profile(&present.newest) {
         Some(newest) => present.begin_change(newest, arguments.percent)?,

@@ -5,7 +5,7 @@ use std::net::IpAddr;
 
 use anyhow::Result;
 use blindlist_api::ApiError;
-use blindlist_deploy::site::{NewMachine, Site, SitePlan};
+use blindlist_deploy::site::{DeploymentDirectory, NewMachine, SitePlan};
 
 use crate::output::{print_line, print_progress};
 
@@ -25,12 +25,12 @@ pub struct AddArguments {
     cell: Option<usize>,
 }
 
-pub fn add_machine(site: &Site, AddArguments { name, address, zone, cell }: AddArguments) -> Result<()> {
+pub fn add_machine(site: &DeploymentDirectory, AddArguments { name, address, zone, cell }: AddArguments) -> Result<()> {
     edit_site(site, |plan| site.add_machine(plan, NewMachine { name, address, zone, cell_index: cell }))
 }
 
 /// Applies `edit`, and prints the name of each node that is on a host where it was not before.
-pub fn edit_site(site: &Site, edit: impl FnOnce(&SitePlan) -> Result<SitePlan, ApiError>) -> Result<()> {
+pub fn edit_site(site: &DeploymentDirectory, edit: impl FnOnce(&SitePlan) -> Result<SitePlan, ApiError>) -> Result<()> {
     let previous = site.read_plan()?;
     let (plan, previous_hosts) = (edit(&previous)?, BTreeMap::from_iter(previous.iter_nodes()));
     for (node, host) in plan.iter_nodes().filter(|(node, host)| previous_hosts.get(node) != Some(host)) {

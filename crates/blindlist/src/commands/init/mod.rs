@@ -13,7 +13,7 @@ use std::process::ExitCode;
 
 use anyhow::{Result, ensure};
 use blindlist_deploy::config::read_toml;
-use blindlist_deploy::site::{KeyMode, RootKey, Site, SiteFile, SitePlan, receive_request};
+use blindlist_deploy::site::{DeploymentDirectory, KeyMode, RootKey, SiteFile, SitePlan, receive_request};
 use blindlist_protocol::{Delegation, NodeId, Party};
 use blindlist_runtime::read_clock;
 use blindlist_table::MAX_RECORDS;
@@ -74,7 +74,7 @@ impl Validity {
 #[derive(clap::Subcommand)]
 enum InitStep {
     /// Write the party's site.toml from the output of `plan`
-    Site(deployment::SiteArguments),
+    DeploymentDirectory(deployment::SiteArguments),
     /// Configure the nodes, and send each host its files; the hosts create missing keys and install delegations
     Push(deployment::PushArguments),
     /// Offline: sign or renew every node's delegation, and the generation or the next directory
@@ -178,13 +178,13 @@ enum InitStep {
 }
 
 pub fn run(arguments: Arguments) -> Result<ExitCode> {
-    let site = Site::new(&arguments.dir);
+    let site = DeploymentDirectory::new(&arguments.dir);
     let print_path = |path: PathBuf| print_line(format_args!("wrote {}", path.display()));
     if matches!(arguments.step, InitStep::Addresses | InitStep::Configure) {
         site.read_plan()?.check_placement()?;
     }
     match arguments.step {
-        InitStep::Site(arguments) => deployment::create_site(&site, arguments),
+        InitStep::DeploymentDirectory(arguments) => deployment::create_site(&site, arguments),
         InitStep::Push(arguments) => deployment::push_site(&site, arguments),
         InitStep::Sign(arguments) => deployment::sign_site(&site, arguments),
         InitStep::Revoke(arguments) => key_statements::revoke_keys(&site, arguments),
@@ -243,7 +243,7 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
 }
 
 /// Returns the selected nodes, by default all.
-fn select_nodes(site: &Site, selection: &NodeSelection) -> Result<(SitePlan, Vec<NodeId>)> {
+fn select_nodes(site: &DeploymentDirectory, selection: &NodeSelection) -> Result<(SitePlan, Vec<NodeId>)> {
     let plan = site.read_plan()?;
     let nodes: Vec<_> = plan.iter_nodes().collect();
     let nodes = match selection.resolve(&nodes)? {
@@ -253,7 +253,7 @@ fn select_nodes(site: &Site, selection: &NodeSelection) -> Result<(SitePlan, Vec
     Ok((plan, nodes))
 }
 
-fn sign_directory(site: &Site, key: &RootKey, not_after: u64) -> Result<()> {
+fn sign_directory(site: &DeploymentDirectory, key: &RootKey, not_after: u64) -> Result<()> {
     let directory = site.sign_directory(key, &site.read_plan()?, not_after)?;
     print_line(format_args!("signed directory {}, valid until Unix time {not_after}", directory.serial))?;
     directory
@@ -262,7 +262,7 @@ fn sign_directory(site: &Site, key: &RootKey, not_after: u64) -> Result<()> {
         .try_for_each(|group| print_line(format_args!("group {}: {:?}", group.index, group.frontends)))
 }
 
-fn configure_nodes(site: &Site) -> Result<()> {
+fn configure_nodes(site: &DeploymentDirectory) -> Result<()> {
     let plan = site.read_plan()?;
     site.write_configuration(&plan)?;
     print_line(format_args!("configured {} nodes", plan.iter_nodes().count()))

@@ -3,7 +3,7 @@
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
-use blindlist_deploy::site::{SeedOutcome, Site};
+use blindlist_deploy::site::{DeploymentDirectory, SeedOutcome};
 use blindlist_protocol::{Manifest, NodeId, Party, ShortVersionId};
 use blindlist_runtime::read_clock;
 use blindlist_server::verify_seed_file;
@@ -16,7 +16,7 @@ use crate::output::print_progress;
 ///
 /// A publisher that starts from a backup would give the numbers of the lost versions to other lists, and one that only
 /// needs a copy gets it from the stores. So it takes a backup only in a declared restore.
-pub fn read_seed_version(site: &Site, party: Party, path: &Path) -> Result<ShortVersionId> {
+pub fn read_seed_version(site: &DeploymentDirectory, party: Party, path: &Path) -> Result<ShortVersionId> {
     let manifest = read_seed_manifest(site, path)?;
     let version = manifest.compute_id();
     let certificate = site.read_history_certificate(|declaration| declaration.base == version)?;
@@ -31,7 +31,7 @@ pub fn read_seed_version(site: &Site, party: Party, path: &Path) -> Result<Short
 }
 
 /// Returns the manifest in the seed file `path`, if the nodes of `site` can import it.
-pub fn read_seed_manifest(site: &Site, path: &Path) -> Result<Manifest> {
+pub fn read_seed_manifest(site: &DeploymentDirectory, path: &Path) -> Result<Manifest> {
     let describe_read = || format!("cannot read {}", path.display());
     ensure!(is_seed_file(path).with_context(describe_read)? && path.is_file(), "{} is not a seed file", path.display());
     let bytes = std::fs::read(path).with_context(describe_read)?;

@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use anyhow::Result;
-use blindlist_deploy::site::{RootKey, Site};
+use blindlist_deploy::site::{DeploymentDirectory, RootKey};
 use blindlist_protocol::RestoreDeclaration;
 
 use super::pushed_seed::read_seed_manifest;
@@ -25,7 +25,7 @@ pub struct Arguments {
     root_key: Option<PathBuf>,
 }
 
-pub fn declare_restore(site: &Site, arguments: Arguments) -> Result<()> {
+pub fn declare_restore(site: &DeploymentDirectory, arguments: Arguments) -> Result<()> {
     let plan = site.read_plan()?;
     if let Some(path) = &arguments.seed {
         let (base, min_serial) = (read_seed_manifest(site, path)?, arguments.serial.unwrap_or(0));

@@ -8,7 +8,7 @@ use anyhow::{Context, Result, ensure};
 use blindlist_api::local_socket::read_message;
 use blindlist_deploy::config::{NodeFile, read_secret_toml};
 use blindlist_deploy::durable_file::{PUBLIC_MODE, create_file};
-use blindlist_deploy::site::{Site, has_first_version};
+use blindlist_deploy::site::{DeploymentDirectory, has_first_version};
 use blindlist_protocol::{NodeId, NodeSecret};
 use blindlist_runtime::{FileDisk, OsRandom, read_clock};
 use blindlist_server::{Edit, SEED_FILE_NAME, create_seed_file, verify_seed_file};
@@ -42,7 +42,7 @@ pub struct Arguments {
 }
 
 /// Signs the version as the first publisher.
-pub fn write_seed_file(site: &Site, mut arguments: Arguments) -> Result<()> {
+pub fn write_seed_file(site: &DeploymentDirectory, mut arguments: Arguments) -> Result<()> {
     // Under `sudo`, /dev/stdin belongs to another user and cannot be opened.
     let stdin_path = arguments.list.iter_mut().chain(&mut arguments.export).find(|path| *path == "-");
     let _stdin_copy = stdin_path.map(copy_stdin).transpose().context("cannot copy stdin to a temporary file")?;
