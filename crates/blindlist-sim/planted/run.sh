@@ -84,7 +84,7 @@ check_planted_bug lease-needs-every-store blindlist-server/src/frontend/versions
 check_planted_bug unchecked-slot-tag blindlist-server/src/frontend/requests.rs \
     '.filter(|slot| slot.address == *address)' '' \
     clients_with_the_same_lease 'assertion'
-check_planted_bug ignored-incarnation blindlist-server/src/replica/agreement.rs \
+check_planted_bug ignored-incarnation blindlist-agreement/src/lib.rs \
     'first.incarnations[index] == second.incarnations[index]' 'true' \
     receipt_from_before_a_wipe 'assertion'
 check_planted_bug receipt-starts-no-expiry blindlist-server/src/store/acceptor.rs \

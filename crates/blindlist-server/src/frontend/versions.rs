@@ -296,15 +296,15 @@ impl VersionSet {
     }
 
     fn select_object(&self, now: Time) -> Option<(ObjectName, usize)> {
-        let iter_vouched =
+        let iter_granted =
             || self.known.values().rev().filter(|version| version.has_grant(now) && !self.is_skipped(version));
         // Stores keep no manifest of a version that a restore has lost, so the latest grant decides the order.
-        let incomplete = iter_vouched().filter(|version| version.signed_manifest.is_none());
+        let incomplete = iter_granted().filter(|version| version.signed_manifest.is_none());
         if let Some(version) = incomplete.max_by_key(|version| (version.grant_time, version.id)) {
             return Some((ObjectName::CertifiedManifest(version.id.number), CertifiedManifest::MAX_SIZE));
         }
         let max_size = self.trust.link_profile().get_max_lane_delta_size();
-        iter_vouched().filter(|version| version.filter_update.is_none()).find_map(|version| {
+        iter_granted().filter(|version| version.filter_update.is_none()).find_map(|version| {
             let size = version.manifest.as_ref()?.filter?.delta_size;
             (size <= max_size).then_some((ObjectName::FilterDelta(version.id.number), size as usize))
         })

@@ -3,14 +3,13 @@
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
+use blindlist_agreement::{View, get_publisher_index};
 use blindlist_protocol::VersionId;
 use blindlist_runtime::{Now, Time, lock};
 
 use super::builder::VersionBuilder;
 use super::filter_files::encode_staged_delta;
 use super::{Outcome, Publication, PublicationId, PublishError, Publisher, Request, RequestMode};
-use crate::replica::agreement::View;
-use crate::replica::epoch::get_publisher_index;
 use crate::replica::files::{FileKind, check_field};
 use crate::replica::pipeline::{Staging, StagingError};
 
@@ -48,12 +47,12 @@ impl Publisher {
         let is_base = saved > 0 && scope.is_earlier_number(saved);
         // A successor shows at once that it can write.
         let is_takeover = saved_epoch.is_some_and(|saved| get_publisher_index(saved) != get_publisher_index(epoch));
-        let is_unvouched = has_old_signer
+        let lacks_grants = has_old_signer
             || is_base
             || is_takeover
-            || saved > 0 && self.replica.peers().lacks_vouching_quorum(saved, now);
+            || saved > 0 && self.replica.peers().lacks_granting_quorum(saved, now);
         let is_renewal =
-            has_room && !is_dry_run_next && self.renewal_timer.poll_renewal(is_unvouched.then_some(saved), now.time);
+            has_room && !is_dry_run_next && self.renewal_timer.poll_renewal(lacks_grants.then_some(saved), now.time);
         // A renewal restarts the least interval between versions, so a publication that it left waiting could starve.
         let is_write_due = is_renewal || has_passed(generation.min_version_interval_ms);
         // No store vouches for a restore's base, so lookups would wait for any changes to reach the workers.

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use blindlist_agreement::SEED_EPOCH;
 use blindlist_protocol::messages::replication::Ballot;
 use blindlist_protocol::{
     ByteArray, Delegated, Digest, FilterDigests, LayoutLimits, LinkProfiles, Manifest, ManifestExtension, NodeId,
@@ -12,7 +13,6 @@ use blindlist_table::{Delta, Metadata, PopularSites, Seed, Table, TableError, ge
 
 use super::publication::{Edit, Outcome, PublishError, Request, RequestMode};
 use crate::replica::HistoryError;
-use crate::replica::agreement::SEED_EPOCH;
 use crate::replica::files::VersionFile;
 use crate::replica::list::{List, build_prefilter, describe_prefilter, get_layout, list_stripe_roots};
 use crate::replica::metadata::{MetadataDigests, VersionMetadata};

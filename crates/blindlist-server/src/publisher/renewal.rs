@@ -22,7 +22,7 @@ pub(super) struct RenewalTimer {
     min_interval: Duration,
     mean_interval: Duration,
     /// The version that lacks a vouching quorum, and since when.
-    unvouched: Option<(u64, Time)>,
+    ungranted: Option<(u64, Time)>,
     earliest_time: Time,
     /// When a whole burst is available again.
     refill_time: Time,
@@ -34,7 +34,7 @@ impl RenewalTimer {
             debounce_interval: replication_interval * DEBOUNCE_TICKS,
             min_interval: Duration::from_millis(trust.generation().min_version_interval_ms.into()).max(MIN_INTERVAL),
             mean_interval: trust.get_link_profiles().get_slowest().request_interval() * MEAN_INTERVAL_TICKS,
-            unvouched: None,
+            ungranted: None,
             earliest_time: Time(0),
             refill_time: Time(0),
         }
@@ -45,11 +45,11 @@ impl RenewalTimer {
         self.mean_interval = link_profile.request_interval() * MEAN_INTERVAL_TICKS;
     }
 
-    /// Returns whether to renew now, once. `unvouched_number` is the newest version if it lacks a vouching quorum.
-    pub fn poll_renewal(&mut self, unvouched_number: Option<u64>, now: Time) -> bool {
-        self.unvouched.take_if(|(number, _)| Some(*number) != unvouched_number);
-        let Some(number) = unvouched_number else { return false };
-        let (_, since) = *self.unvouched.get_or_insert((number, now));
+    /// Returns whether to renew now, once. `ungranted_number` is the newest version if it lacks a vouching quorum.
+    pub fn poll_renewal(&mut self, ungranted_number: Option<u64>, now: Time) -> bool {
+        self.ungranted.take_if(|(number, _)| Some(*number) != ungranted_number);
+        let Some(number) = ungranted_number else { return false };
+        let (_, since) = *self.ungranted.get_or_insert((number, now));
         let is_due = now >= self.earliest_time.max(since + self.debounce_interval)
             && self.refill_time - now <= self.mean_interval * (BURST_COUNT - 1);
         if is_due {

@@ -54,7 +54,7 @@ impl Replica {
         }
         self.peers.classify_peers(|report| is_conflicting_report(&self.archive.history, report));
         let (saved, loaded) = (self.pipeline.saved, self.loaded_version.unwrap_or(0));
-        let is_disk_ahead = self.peers.has_vouching_quorums_below(loaded, now);
+        let is_disk_ahead = self.peers.has_granting_quorums_below(loaded, now);
         let conflict = (self.peers.find_conflict(now).or(self.local_conflict))
             .or(is_disk_ahead.then_some(HistoryConflict { witness: Some(self.config.node), number: loaded }));
         if let Some(conflict) = conflict.filter(|_| self.conflict.is_none()) {
@@ -92,7 +92,7 @@ impl Replica {
         }
         // The versions in between are past the peer's retention.
         let may_descend = self.get_saved_manifest().is_none_or(|saved| first.may_descend_from(saved));
-        match may_descend && !self.peers.has_vouching_quorums_below(first.number, now) {
+        match may_descend && !self.peers.has_granting_quorums_below(first.number, now) {
             true => ChainVerdict::Accepted,
             false => ChainVerdict::Conflicting,
         }

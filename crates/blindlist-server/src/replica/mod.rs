@@ -1,10 +1,8 @@
 //! The copy of the version history that every store and publisher keeps, and its replication.
 
-pub(crate) mod agreement;
 mod archive;
 mod conflicts;
 mod downloads;
-pub(crate) mod epoch;
 mod export;
 pub(crate) mod files;
 mod forgery;
@@ -31,6 +29,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
+use blindlist_agreement::{StoredVersions, View};
 use blindlist_protocol::messages::Message;
 use blindlist_protocol::messages::replication::{
     Ballot, CreationAges, HistoryObject, Rejection, ReplicaReport, ReplicaSummary,
@@ -41,7 +40,6 @@ use blindlist_protocol::{
 };
 use blindlist_runtime::{Disk, ExitReason, Now, Task, Time, Transmit};
 
-use self::agreement::{StoredVersions, View};
 use self::archive::Archive;
 pub use self::conflicts::HistoryConflict;
 use self::downloads::{CompletedDownload, Downloads};

@@ -2,6 +2,7 @@
 
 use std::io;
 
+use blindlist_agreement::SEED_EPOCH;
 use blindlist_protocol::messages::replication::Ballot;
 use blindlist_protocol::{
     ByteArray, Certificate, CertifiedManifest, Delegated, HistoryScope, Manifest, Role, ShortVersionId, Trust,
@@ -11,7 +12,6 @@ use blindlist_runtime::{Disk, Now};
 use blindlist_table::Table;
 use serde::{Deserialize, Serialize};
 
-use super::agreement::SEED_EPOCH;
 use super::files::{
     BEFORE_ANY_EXPIRY, FileKind, FileName, HistoryError, VersionFile, check_field, encode_certificate_file, open_file,
     seal_file,

@@ -1,10 +1,10 @@
 //! What a store's frontends and workers know of saved versions. It outlasts a rollback of every store and publisher.
 
+use blindlist_agreement::allows_proposal;
 use blindlist_protocol::VersionId;
 use blindlist_runtime::{Now, Time};
 
 use super::cells::Cells;
-use crate::replica::agreement::allows_proposal;
 use crate::replica::{HistoryConflict, Replica};
 
 pub(super) struct Witnesses {

@@ -96,7 +96,7 @@ impl Peers {
     }
 
     /// Returns whether a quorum of each operator vouches that its history has not reached `number`.
-    pub fn has_vouching_quorums_below(&self, number: u64, now: Now) -> bool {
+    pub fn has_granting_quorums_below(&self, number: u64, now: Now) -> bool {
         self.has_responsive_quorums(now, |peer| {
             let report = peer.report.as_ref().filter(|report| report.history_id == self.scope.id());
             report.and_then(|report| report.current).is_some_and(|current| current.version.number < number)

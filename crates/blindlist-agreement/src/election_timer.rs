@@ -1,15 +1,16 @@
-//! When a publisher without an epoch draws one. [The agreement](crate::replica::agreement) decides whether it leads.
+//! When a publisher without an epoch draws one. [The agreement](crate) decides whether it leads.
 
 use std::time::Duration;
 
 use blindlist_runtime::Time;
 
-use crate::replica::agreement::View;
-use crate::replica::epoch::get_publisher_index;
+use crate::View;
+use crate::epoch::get_publisher_index;
 
 const MIN_RANK_DELAY: Duration = Duration::from_secs(5);
 
-pub(super) struct ElectionTimer {
+/// Gives the publishers their turns to succeed a leader.
+pub struct ElectionTimer {
     index: u32,
     /// For how long each publisher leaves the succession to the one before it.
     rank_delay: Duration,
@@ -18,6 +19,7 @@ pub(super) struct ElectionTimer {
 }
 
 impl ElectionTimer {
+    /// Returns the timer of the publisher `index`. Stores take a peer for dead after `silence_timeout`.
     pub fn new(index: u32, silence_timeout: Duration) -> Self {
         Self { index, rank_delay: silence_timeout.max(MIN_RANK_DELAY), observation: None }
     }

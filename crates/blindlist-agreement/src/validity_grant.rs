@@ -15,7 +15,7 @@ use blindlist_protocol::{STORE_COUNT, VersionId};
 
 /// What one store process has learned from reports, all of which were sent after it started.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
-pub(crate) struct VouchingRule {
+pub struct ValidityGrantRule {
     /// The lowest version number that the process vouches for.
     first_number: Option<u64>,
     /// Maps an epoch to the lowest version number that its publisher has reported as not proposed.
@@ -26,7 +26,7 @@ pub(crate) struct VouchingRule {
     creation_ages_ms: BTreeMap<VersionId, u32>,
 }
 
-impl VouchingRule {
+impl ValidityGrantRule {
     /// Returns whether the process may vouch for the saved version `number`.
     pub fn allows_number(&self, number: u64) -> bool {
         self.first_number.is_some_and(|first_number| number >= first_number)
@@ -45,7 +45,7 @@ impl VouchingRule {
     /// a leader that has been fenced without knowing it does so truthfully.
     pub fn accept_new_version(&mut self, saved: VersionId, epoch: u64) {
         if self.unproposed_numbers.get(&epoch).is_some_and(|&number| saved.number >= number) {
-            self.start_vouching(saved);
+            self.start_granting(saved);
         }
     }
 
@@ -53,7 +53,7 @@ impl VouchingRule {
     ///
     /// A receipt for a successor needs the vote of one of those stores, which then reports no `current`.
     pub fn accept_peer_versions(&mut self, saved: VersionId, current: impl Iterator<Item = VersionId>) -> bool {
-        current.filter(|&version| version == saved).count() == STORE_COUNT - 1 && self.start_vouching(saved)
+        current.filter(|&version| version == saved).count() == STORE_COUNT - 1 && self.start_granting(saved)
     }
 
     /// Records that the publisher that created `version` has reported its age as `age_ms`.
@@ -85,7 +85,7 @@ impl VouchingRule {
         self.allows_number(saved) && has_full_validity && self.voted_number <= saved
     }
 
-    fn start_vouching(&mut self, saved: VersionId) -> bool {
+    fn start_granting(&mut self, saved: VersionId) -> bool {
         let is_first = self.first_number.is_none();
         self.first_number.get_or_insert(saved.number);
         self.unproposed_numbers.clear();

@@ -19,7 +19,7 @@ use blindlist_protocol::{Operator, STORE_COUNT, STORE_QUORUM};
 use super::{Report, View};
 
 /// A store's operator and index.
-pub(crate) type StoreId = (Operator, usize);
+pub type StoreId = (Operator, usize);
 
 impl View {
     /// Returns how many other stores of `source` satisfy `condition` and have reported a state that `store` covers.

@@ -5,7 +5,7 @@
 //! suffices for agreement. Every node sends its whole [`State`] in every tick; there are no other messages.
 //!
 //! 1. A publisher that finds no leader signs a higher epoch. It leads once a quorum of each operator has promised that
-//!    epoch, it is [elected](election), and it holds everything that they hold. It first proposes again what is staged.
+//!    epoch, it is elected, and it holds everything that they hold. It first proposes again what is staged.
 //! 2. A store stages the proposal with the highest epoch that any peer shows it. It votes if its recovery allows it, it
 //!    has promised no higher epoch, and two voters of the other operator have staged the version. Ballots are signed,
 //!    so stores pass them on and finish a version without the publisher.
@@ -21,37 +21,49 @@
 //! A quorum is two stores of one operator that name each other's present process, so a report from before a disk loss
 //! counts for nothing. In step 1 both must be allowed to vote.
 
+#![forbid(unsafe_code)]
+
 mod election;
+mod election_timer;
+mod epoch;
 #[cfg(test)]
 mod model;
+mod proposer;
 mod recovery;
-mod vouching;
+mod validity_grant;
 
 use blindlist_protocol::messages::replication::{Progress, Recovery};
 use blindlist_protocol::{MAX_PUBLISHERS, Operator, STORE_COUNT, STORE_QUORUM, VersionId, is_successor_number};
 
-pub(crate) use self::vouching::VouchingRule;
+pub use self::election_timer::ElectionTimer;
+pub use self::epoch::{get_publisher_index, is_within_delegation};
+pub use self::proposer::Proposer;
+pub use self::recovery::StoreId;
+pub use self::validity_grant::ValidityGrantRule;
 
 /// The epoch of seed files. Nothing precedes a proposal in it, so it gets no votes.
-pub(crate) const SEED_EPOCH: u64 = 0;
+pub const SEED_EPOCH: u64 = 0;
 const QUORUMS: [[usize; STORE_QUORUM]; 3] = [[0, 1], [0, 2], [1, 2]];
 
 /// A version that a publisher has signed a ballot for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub(crate) struct Proposal {
+pub struct Proposal {
+    /// The epoch of the ballot.
     pub epoch: u64,
+    /// The proposed version.
     pub version: VersionId,
 }
 
 /// What a node has committed to. A store reports a state only once it is durable.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub(crate) struct State {
+pub struct State {
     /// The highest epoch seen. The store votes in no lower one.
     pub promise: u64,
     /// The number of the newest saved version that the node holds.
     pub saved: u64,
     /// The successor of `saved` that the node holds. Without `is_vote` it only constrains later publishers.
     pub staged: Option<Proposal>,
+    /// Whether the store has voted for `staged`.
     pub is_vote: bool,
     /// The version of the latest receipt.
     pub receipt: Option<VersionId>,
@@ -59,15 +71,19 @@ pub(crate) struct State {
 
 /// What a node's disk and table hold now, which may be ahead of its [`State`].
 #[derive(Clone, Copy, Debug)]
-pub(crate) struct StoredVersions {
+pub struct StoredVersions {
+    /// The number of the newest saved version.
     pub saved: u64,
+    /// Its successor.
     pub staged: Option<VersionId>,
 }
 
 /// A node's state as another node received it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub(crate) struct Report {
+pub struct Report {
+    /// What the sender has committed to.
     pub state: State,
+    /// How far `state` can be relied on.
     pub recovery: Recovery,
     /// The process of each store of the sender's operator, as the sender knows it.
     pub incarnations: [u64; STORE_COUNT],
@@ -83,9 +99,10 @@ pub(crate) struct Report {
 
 /// The latest report of each node. Every one of them was sent after the receiving process started.
 #[derive(Clone, Debug, Default)]
-pub(crate) struct View {
+pub struct View {
     /// Indexed by operator and store index. A store's view includes its own report.
     pub stores: [[Option<Report>; STORE_COUNT]; 2],
+    /// The reports of the publishers that a store hears.
     pub publishers: Vec<Report>,
     /// The publishers in the receiver's configuration, whether they run or not.
     pub publisher_count: u8,
@@ -146,7 +163,7 @@ impl State {
 /// Returns whether a store may vote for `proposed`, if one of its frontends or workers knows of the saved version `known`.
 ///
 /// The quorum rules imply this unless every disk has been rolled back.
-pub(crate) fn allows_proposal(known: VersionId, proposed: VersionId) -> bool {
+pub fn allows_proposal(known: VersionId, proposed: VersionId) -> bool {
     known.number < proposed.number || known == proposed
 }
 

@@ -12,8 +12,8 @@ use blindlist_protocol::{ByteArray, MAX_PUBLISHERS};
 use stateright::{Checker, HasDiscoveries, Model, Property};
 
 use super::{create_report, receive_ballot};
-use crate::replica::agreement::election::count_confirmers;
-use crate::replica::agreement::*;
+use crate::election::count_confirmers;
+use crate::*;
 
 const SAFETY: &str = "the first leader never saves a version if the successor proposes another";
 const CANDIDATE: usize = 1;

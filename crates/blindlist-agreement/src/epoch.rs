@@ -4,6 +4,8 @@
 //! at least the Unix time, so a later start nearly always exceeds even an epoch that no answering store has seen. It is
 //! at most the `not_after` of the key's delegation, so a key with a longer delegation exceeds whatever a stolen one signs.
 
+use blindlist_protocol::Delegated;
+use blindlist_protocol::messages::replication::Ballot;
 use blindlist_runtime::Random;
 
 const RANDOM_BITS: u32 = 28;
@@ -12,7 +14,8 @@ const COUNTER_SHIFT: u32 = RANDOM_BITS + INDEX_BITS;
 /// Leaves half of the counter's range to the increments after a start with a wrong clock.
 const MAX_CLOCK_COUNTER: u64 = 1 << (63 - COUNTER_SHIFT);
 
-pub(crate) fn get_publisher_index(epoch: u64) -> u32 {
+/// Returns the index of the publisher that has drawn `epoch`.
+pub fn get_publisher_index(epoch: u64) -> u32 {
     (epoch >> RANDOM_BITS) as u32 % (1 << INDEX_BITS)
 }
 
@@ -29,4 +32,9 @@ pub(crate) fn draw_epoch(highest: u64, index: u32, unix_seconds: u64, random: &m
             | u64::from(index) << RANDOM_BITS
             | random.next_below(1 << RANDOM_BITS),
     )
+}
+
+/// Returns whether the key that signed `ballot` may sign its epoch.
+pub fn is_within_delegation(ballot: &Delegated<Ballot>) -> bool {
+    get_counter(ballot.get_unverified().epoch) <= ballot.get_not_after()
 }

@@ -4,17 +4,18 @@ use blindlist_protocol::messages::replication::{Ballot, Progress, Recovery, Repl
 use blindlist_protocol::{Delegated, Digest, NodeSecret, Operator, VersionId, is_successor_number};
 use blindlist_runtime::{Now, Random};
 
-use crate::replica::agreement::{Proposal, State, StoredVersions, View};
-use crate::replica::epoch::{draw_epoch, get_counter};
-use crate::replica::peers::is_within_delegation;
+use crate::epoch::{draw_epoch, get_counter, is_within_delegation};
+use crate::{Proposal, State, StoredVersions, View};
 
-pub(super) struct Proposer {
+/// The state of one publisher process within one history.
+pub struct Proposer {
     secret: NodeSecret,
     history_id: Digest,
     /// `promise` is this process's epoch once `fence` exists.
     state: State,
     fence: Option<Delegated<Ballot>>,
     proposal: Option<Delegated<Ballot>>,
+    /// Whether the process may propose in its epoch.
     pub is_leader: bool,
     /// The highest epoch that this process has seen. It never falls within a history.
     pub known_epoch: u64,
@@ -26,6 +27,7 @@ pub(super) struct Proposer {
 }
 
 impl Proposer {
+    /// Returns a standby that holds the version number `saved`, and its successor `staged`.
     pub fn new(secret: NodeSecret, history_id: Digest, saved: u64, staged: Option<Proposal>) -> Self {
         let state = State { saved, staged, ..State::default() };
         Self {
@@ -50,14 +52,17 @@ impl Proposer {
         }
     }
 
+    /// Returns the epoch of the process while it leads or is a candidate.
     pub fn get_epoch(&self) -> Option<u64> {
         self.fence.as_ref().map(|_| self.state.promise)
     }
 
+    /// Returns whether a version that the process has proposed is unsaved.
     pub fn has_proposal(&self) -> bool {
         self.proposal.is_some()
     }
 
+    /// Returns the report for the next tick.
     pub fn create_report(&self) -> ReplicaReport {
         ReplicaReport {
             recovery: match (self.is_leader, self.is_synchronized) {

@@ -10,7 +10,7 @@ use blindlist_protocol::{ByteArray, Operator, STORE_QUORUM};
 use stateright::{Checker, HasDiscoveries, Model, Property, StateRecorder};
 
 use super::*;
-use crate::replica::agreement::{Proposal, Report, State, View};
+use crate::{Proposal, Report, State, View};
 
 const SAFETY: &str = "a process vouches for no version whose successor an earlier process of its store has signed";
 const INHERITANCE: &str = "the validity of an older version counts from before its successor was saved";
@@ -23,7 +23,7 @@ enum Defect {
     /// A store reports a version as current although it has voted for a successor.
     IgnoresVote,
     /// A store reports a version as current although it does not vouch itself.
-    PeerNeedNotVouch,
+    PeerNeedNotGrant,
     /// Votes from before a restart still form quorums.
     NoIncarnations,
     /// A publisher's word that a version is its newest suffices.
@@ -41,7 +41,7 @@ enum Defect {
 }
 
 #[derive(Clone, Copy)]
-struct Vouching {
+struct GrantModel {
     version_count: u64,
     restart_count: u64,
     /// The stores with an index below this may restart.
@@ -57,7 +57,7 @@ struct Vouching {
 struct Store {
     /// A staged version is also a vote.
     state: State,
-    rule: VouchingRule,
+    rule: ValidityGrantRule,
     /// The process of each store, as this one knows it.
     incarnations: [u64; STORE_COUNT],
     /// The number that each peer has reported as current, or 0. It may be arbitrarily out of date.
@@ -121,7 +121,7 @@ impl System {
     }
 }
 
-impl Vouching {
+impl GrantModel {
     fn hear_peer(&self, system: &mut System, index: usize, peer: usize) {
         // A report is sent in a session between the two present processes.
         let incarnations = system.get_incarnations();
@@ -131,8 +131,8 @@ impl Vouching {
         if self.defect == Some(Defect::IgnoresVote) {
             rule.voted_number = 0;
         }
-        if self.defect == Some(Defect::PeerNeedNotVouch) {
-            rule.start_vouching(create_id(0));
+        if self.defect == Some(Defect::PeerNeedNotGrant) {
+            rule.start_granting(create_id(0));
         }
         system.stores[index].peer_numbers[peer] = if rule.is_current(state.saved, true) { state.saved } else { 0 };
     }
@@ -146,7 +146,7 @@ impl Vouching {
         match self.defect {
             Some(Defect::AnyEpoch) => store.rule.record_publisher_report(3 - epoch, proposed - 1, has_proposal),
             Some(Defect::NewestSuffices) if store.state.saved == proposed => {
-                store.rule.start_vouching(create_id(proposed));
+                store.rule.start_granting(create_id(proposed));
             }
             _ => {}
         }
@@ -209,13 +209,13 @@ impl Vouching {
     }
 }
 
-impl Model for Vouching {
+impl Model for GrantModel {
     type State = System;
     type Action = Action;
 
     fn init_states(&self) -> Vec<System> {
         let mut store = Store { state: State { saved: 1, ..State::default() }, signed: 1, ..Store::default() };
-        store.rule.start_vouching(create_id(1));
+        store.rule.start_granting(create_id(1));
         vec![System {
             stores: [(); STORE_COUNT].map(|()| store.clone()),
             epochs: vec![1],
@@ -311,7 +311,7 @@ impl Model for Vouching {
     }
 }
 
-const PEER_REPORTS: Vouching = Vouching {
+const PEER_REPORTS: GrantModel = GrantModel {
     version_count: 2,
     restart_count: 3,
     restarting_store_count: STORE_COUNT,
@@ -319,7 +319,7 @@ const PEER_REPORTS: Vouching = Vouching {
     has_creation_ages: false,
     defect: None,
 };
-const PUBLISHER_REPORTS: Vouching = Vouching {
+const PUBLISHER_REPORTS: GrantModel = GrantModel {
     version_count: 3,
     restart_count: 2,
     restarting_store_count: 1,
@@ -327,9 +327,9 @@ const PUBLISHER_REPORTS: Vouching = Vouching {
     has_creation_ages: false,
     defect: None,
 };
-const CREATION_AGES: Vouching = Vouching { has_creation_ages: true, ..PUBLISHER_REPORTS };
+const CREATION_AGES: GrantModel = GrantModel { has_creation_ages: true, ..PUBLISHER_REPORTS };
 
-fn check_model(model: Vouching) {
+fn check_model(model: GrantModel) {
     let checker = model.checker().threads(2).spawn_dfs().join();
     println!("{} distinct states", checker.unique_state_count());
     checker.assert_properties();
@@ -356,7 +356,7 @@ fn creation_ages_extend_no_validity() {
 #[test]
 fn no_rule_lets_a_restarted_store_vouch_without_its_silent_peer_or_the_only_publisher() {
     use Action::*;
-    let model = Vouching { version_count: 2, restart_count: 1, ..PUBLISHER_REPORTS };
+    let model = GrantModel { version_count: 2, restart_count: 1, ..PUBLISHER_REPORTS };
     let actions =
         [Restart { index: 0, saved: 1 }, HearPeer { index: 0, peer: 1 }, HearPublisher { index: 0, epoch: 1 }];
     let intact =
@@ -374,12 +374,12 @@ fn no_rule_lets_a_restarted_store_vouch_without_its_silent_peer_or_the_only_publ
 fn each_weaker_rule_has_a_counterexample() {
     use Defect::*;
     let peer_models =
-        [OnePeerSuffices, IgnoresVote, PeerNeedNotVouch, NoIncarnations].map(|defect| (PEER_REPORTS, defect));
+        [OnePeerSuffices, IgnoresVote, PeerNeedNotGrant, NoIncarnations].map(|defect| (PEER_REPORTS, defect));
     let publisher_models = [NewestSuffices, AnyEpoch, IgnoresProposal].map(|defect| (PUBLISHER_REPORTS, defect));
     let age_models = [AgeByNumber, AgeFromProposal, AgeFromUse].map(|defect| (CREATION_AGES, defect));
     for (model, defect) in peer_models.into_iter().chain(publisher_models).chain(age_models) {
         let property = if model.has_creation_ages { INHERITANCE } else { SAFETY };
-        let checker = Vouching { defect: Some(defect), ..model }.checker();
+        let checker = GrantModel { defect: Some(defect), ..model }.checker();
         let path = checker.finish_when(HasDiscoveries::AnyFailures).spawn_bfs().join().discovery(property);
         let path = path.unwrap_or_else(|| panic!("the model has no counterexample for {defect:?}"));
         println!("{defect:?}: {:?}", path.into_actions());

@@ -14,7 +14,7 @@ use blindlist_protocol::{
 use blindlist_runtime::{SeededRandom, lock};
 use stateright::{Checker, HasDiscoveries, Model, Property};
 
-use crate::replica::agreement::{QUORUMS, STORE_COUNT, VersionId, allows_proposal};
+use crate::{QUORUMS, STORE_COUNT, VersionId, allows_proposal};
 
 const FIRST_SERIAL: u16 = 128;
 
