@@ -9,7 +9,8 @@ use rayon::prelude::*;
 
 use crate::background_task::BackgroundTask;
 use crate::cancellations::Cancellations;
-use crate::entry::{Counts, EntryBuffer, MAX_ERROR_TEXT_LINKS, Position, RowHashes};
+use crate::entry::Position;
+use crate::entry_buffer::{Counts, EntryBuffer, MAX_ERROR_TEXT_LINKS, RowHashes};
 use crate::entry_set::EntrySet;
 use crate::exceptions::{StatedException, select_exceptions};
 use crate::{

@@ -2,43 +2,15 @@
 
 use std::io::{self, Read};
 
-use serde::{Deserialize, Serialize};
-
-use crate::entry::RowHashes;
+use crate::entry_buffer::RowHashes;
 use crate::input::count_newlines;
-use crate::{FeedFormat, FileSummary};
+use crate::{FeedFormat, FileSummary, UnterminatedLastLine};
 
 /// The bytes at the end of a file in which a trailer must lie.
 const TAIL_BYTES: usize = 256;
 
 /// The words of a trailer, as in `# END 2 entries` (Feodo Tracker) and `# Number of entries: 2` (ThreatFox, URLhaus).
 const TRAILER_WORDS: [&str; 8] = ["end", "number", "of", "entries", "rows", "records", "total", "count"];
-
-/// What the end of a file shows about a truncation.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Ending {
-    /// Whether the last line is a comment that states the right number of entries.
-    pub has_trailer: bool,
-    /// Whether the file is a known export without its trailer, or a TAXII page that states that more follow.
-    pub lacks_trailer: bool,
-    /// Whether the file is one JSON document that holds the whole list.
-    pub is_json_document: bool,
-    /// Whether only whitespace follows the last line terminator.
-    pub ends_with_newline: bool,
-    /// The hash of the last entry, in input order, that no other line cancels. `None` if the last 32 are cancelled.
-    pub last_entry: Option<[u8; 32]>,
-    /// Present if the file may be truncated within its last line. The line is imported; the caller decides.
-    pub unterminated_line: Option<UnterminatedLastLine>,
-}
-
-/// A last line that has no line terminator, and whose syntax does not show that it is complete.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct UnterminatedLastLine {
-    /// The line number, from 1.
-    pub line: u64,
-    /// The changes and exceptions that no terminated line of the import states. They are wrong if the line is truncated.
-    pub exclusive_hashes: Vec<[u8; 32]>,
-}
 
 /// Tracks the last line of the text that is read through it.
 pub(crate) struct LastLineTracker<Reader> {

@@ -17,6 +17,7 @@ mod cancellations;
 mod collector;
 mod ending;
 mod entry;
+mod entry_buffer;
 mod entry_set;
 mod error;
 mod exceptions;
@@ -26,6 +27,7 @@ mod list_line;
 mod location;
 mod report;
 mod settings;
+mod skip_reason;
 mod url_lines;
 
 use std::cell::Cell;
@@ -36,15 +38,15 @@ use std::time::SystemTime;
 
 use collector::Collector;
 use ending::LastLineTracker;
-pub use ending::{Ending, UnterminatedLastLine};
 pub use entry::get_specificity;
 pub use error::{ImportError, RefusalReason};
 pub use list_line::{ListLine, Operation};
 pub use location::{Location, list_url_columns, parse_location};
-pub use report::{ColumnReport, Exception, FileSummary, Import, SkipReason, SkippedEntry};
+pub use report::{ColumnReport, Ending, Exception, FileSummary, Import, SkippedEntry, UnterminatedLastLine};
 pub use settings::{
     ColumnName, ConflictWinner, FeedFormat, FeedSettings, Preset, RowCondition, RowConditionError, SettingHint,
 };
+pub use skip_reason::SkipReason;
 pub use url_lines::read_url_lines;
 
 /// Maximum size in bytes of one line, CSV record or JSON array element. A larger one refuses the import.

@@ -4,10 +4,7 @@ use blindlist_table::{CELLS_PER_ROW, Geometry, MAX_DEPTH, MAX_STRIPE_COUNT};
 use serde::{Deserialize, Serialize};
 
 use crate::error::check_range;
-use crate::{ConfigError, Digest, LinkProfile, Signable, SlotKind, TableLayout};
-
-/// Names a deployment for its whole life. It is the digest of its [`Generation`].
-pub type DeploymentId = Digest;
+use crate::{ConfigError, LinkProfile, Signable, SlotKind, TableLayout};
 
 /// The initial parameters of a deployment. They never change: a manifest states the present [`TableLayout`], and a
 /// [`LinkProfile`] the present message sizes.

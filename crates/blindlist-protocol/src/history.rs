@@ -4,7 +4,6 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use crate::messages::replication::Ballot;
 use crate::{
     ByteArray, DeploymentId, Digest, Manifest, Party, Signable, Signed, Trust, TrustError, VersionId, get_first_number,
 };
@@ -139,11 +138,5 @@ impl HistoryScope {
         };
         follows_parent && self.numbers.contains(&number) && manifest.get_history_serial() == self.get_serial().into()
             || self.get_base().is_some_and(|base| base.number == number && base == manifest.compute_id())
-    }
-
-    /// Returns whether `ballot` counts in this history. That of a seed file precedes the restore whose base it names.
-    pub fn accepts_ballot(&self, ballot: &Ballot) -> bool {
-        ballot.history_id == self.id
-            || ballot.epoch == 0 && ballot.version.is_some() && ballot.version == self.get_base()
     }
 }

@@ -15,6 +15,7 @@ mod error;
 mod filter_files;
 mod generation;
 mod history;
+mod ids;
 mod key_statement;
 mod keys;
 mod layout;
@@ -46,8 +47,9 @@ pub use filter_files::{
     DeltaEntry, FileDigest, FileId, FilterFile, FilterFileKind, FilterPointer, MAX_DELTA_SPAN, MERGED_DELTA_SPANS,
     RangeEntry, SNAPSHOT_CHUNK_COUNT, ShortVersionId, SnapshotChunks, SnapshotEntry,
 };
-pub use generation::{DeploymentId, Generation};
+pub use generation::Generation;
 pub use history::{HistoryCertificate, HistoryScope, RestoreDeclaration};
+pub use ids::{DeploymentId, VersionId, VersionKey};
 pub use key_statement::{KeyId, KeyStatement, MinKeySerial, NamedVersion, RootRotation, get_key_id};
 pub use keys::{PublicKey, SecretKey};
 pub use layout::{LayoutLimits, TableLayout};
@@ -63,6 +65,6 @@ pub use topology::{Cell, CellWorker, FrontendAddresses, FrontendGroup, OperatorS
 pub use trust::{Roots, Trust, TrustAnchors};
 pub use version::{
     Certificate, CertifiedManifest, Delegated, IssuedVersion, MAX_LISTED_VERSIONS, MAX_LIVE_VERSIONS,
-    MIN_LIVE_VERSIONS, Receipt, SavedVersion, VersionId, VersionKey,
+    MIN_LIVE_VERSIONS, Receipt, SavedVersion,
 };
 pub use version_number::{MIN_RESTORE_DISTANCE, get_first_number, is_start_number, is_successor_number};

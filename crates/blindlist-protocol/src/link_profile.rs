@@ -6,7 +6,7 @@ use blindlist_table::{Geometry, LEAF_LEVELS, MAX_DEPTH, MAX_STRIPE_COUNT, Prefil
 use serde::{Deserialize, Serialize};
 
 use crate::error::check_range;
-use crate::{ConfigError, Delegated, DeploymentId, Manifest, SlotFormat, SlotKind, TableLayout, encode};
+use crate::{ConfigError, DeploymentId, SlotFormat, SlotKind, TableLayout};
 
 /// The largest UDP payload on a client link.
 pub const CLIENT_DATAGRAM_SIZE: usize = 1200;
@@ -112,19 +112,8 @@ impl LinkProfile {
         5 * self.request_interval()
     }
 
-    /// Returns how long clients may use the previous table after the version `signed`, which replaces it, is listed.
-    ///
-    /// Nothing but the end of that table makes them leave the lanes, which may need more than four ticks for the delta.
-    pub fn get_table_follow_time(&self, signed: &Delegated<Manifest>) -> Duration {
-        let delta_size = signed.get_unverified().filter.map(|filter| filter.delta_size);
-        let lane_size = delta_size.filter(|&size| size <= self.get_max_lane_delta_size());
-        let lane_size = lane_size.map_or(0, |size| size + encode(signed).len() as u64);
-        let tick_count = lane_size.div_ceil(self.count_lane_bytes_per_tick()) as u32;
-        self.get_follow_time().max((tick_count + 1) * self.request_interval())
-    }
-
     /// Returns what the lanes of both operators carry to one client in a tick.
-    fn count_lane_bytes_per_tick(&self) -> u64 {
+    pub(crate) fn count_lane_bytes_per_tick(&self) -> u64 {
         2 * self.count_lanes_per_operator() * u64::from(self.client_lane_bytes)
     }
 

@@ -9,7 +9,6 @@ use blindlist_table::SUBTABLE_COUNT;
 use serde::{Deserialize, Serialize};
 
 use crate::error::check_range;
-use crate::topology_format::StoredTopology;
 use crate::{
     ConfigError, Digest, Directory, DirectoryGroup, GroupMove, LayoutLimits, LinkProfile, NodeId, Operator, Role,
     STORE_COUNT, WorkerAssignment,
@@ -268,8 +267,7 @@ impl Cell {
 }
 
 /// One operator's settings and processes. Only that operator needs it.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(try_from = "StoredTopology", into = "StoredTopology")]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Topology {
     /// The settings that the nodes share. [`Self::get_cell_settings`] has the present size of a cell.
     pub settings: OperatorSettings,

@@ -2,7 +2,8 @@
 
 use std::net::SocketAddr;
 
-use serde::{Deserialize, Serialize};
+use serde::de::Error as _;
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::error::check_range;
 use crate::{
@@ -13,7 +14,7 @@ const FORMAT_VERSION: u8 = 1;
 
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
-pub(crate) struct StoredTopology {
+struct StoredTopology {
     #[serde(default)]
     format_version: u8,
     settings: OperatorSettings,
@@ -30,10 +31,17 @@ enum StoredCell {
     Format0 { index: usize, workers: Vec<SocketAddr>, frontends: Vec<FrontendAddresses> },
 }
 
-impl From<Topology> for StoredTopology {
-    fn from(Topology { settings, stores, cells, group_move }: Topology) -> Self {
+impl Serialize for Topology {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let Self { settings, stores, cells, group_move } = self.clone();
         let cells = cells.into_iter().map(StoredCell::Format1).collect();
-        Self { format_version: FORMAT_VERSION, settings, stores, cells, group_move }
+        StoredTopology { format_version: FORMAT_VERSION, settings, stores, cells, group_move }.serialize(serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for Topology {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        StoredTopology::deserialize(deserializer)?.try_into().map_err(D::Error::custom)
     }
 }
 

@@ -1,11 +1,13 @@
-//! Version names, receipts and the certificate that makes a version saved.
+//! Receipts, and the certificate that makes a version saved.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Delegation, Digest, Manifest, NodeId, NodeSecret, Operator, Role, STORE_QUORUM, Signable, Signed, Trust, TrustError,
+    Delegation, LinkProfile, Manifest, NodeId, NodeSecret, Operator, Role, STORE_QUORUM, Signable, Signed, Trust,
+    TrustError, VersionId, encode,
 };
 
 /// The most saved versions that an operator serves at once.
@@ -14,25 +16,6 @@ pub const MAX_LIVE_VERSIONS: usize = 8;
 pub const MIN_LIVE_VERSIONS: usize = 3;
 /// The most versions in the status of one response.
 pub const MAX_LISTED_VERSIONS: usize = 3;
-
-/// Names one manifest. Two unsaved manifests may share a number; two saved ones never do.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct VersionId {
-    /// The version number. The default value, with number 0, is the parent of the first version.
-    pub number: u64,
-    /// The manifest's digest.
-    pub digest: Digest,
-}
-
-/// The first 8 bytes of a manifest digest, which name a version between an operator's own nodes.
-pub type VersionKey = [u8; 8];
-
-impl VersionId {
-    /// Returns the short name of the version.
-    pub fn get_key(&self) -> VersionKey {
-        std::array::from_fn(|index| self.digest.0[index])
-    }
-}
 
 /// A store's statement that it and the other operator hold a version durably.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -208,5 +191,18 @@ impl SavedVersion {
     /// Returns the verified manifest.
     pub fn manifest(&self) -> &Manifest {
         &self.manifest
+    }
+}
+
+impl LinkProfile {
+    /// Returns how long clients may use the previous table after the version `signed`, which replaces it, is listed.
+    ///
+    /// Nothing but the end of that table makes them leave the lanes, which may need more than four ticks for the delta.
+    pub fn get_table_follow_time(&self, signed: &Delegated<Manifest>) -> Duration {
+        let delta_size = signed.get_unverified().filter.map(|filter| filter.delta_size);
+        let lane_size = delta_size.filter(|&size| size <= self.get_max_lane_delta_size());
+        let lane_size = lane_size.map_or(0, |size| size + encode(signed).len() as u64);
+        let tick_count = lane_size.div_ceil(self.count_lane_bytes_per_tick()) as u32;
+        self.get_follow_time().max((tick_count + 1) * self.request_interval())
     }
 }

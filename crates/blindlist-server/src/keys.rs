@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use blindlist_link::{FrameWriter, Object};
 use blindlist_protocol::messages::ObjectName;
-use blindlist_protocol::messages::client::{Admission, compute_tag};
-use blindlist_protocol::messages::keys::{KeyAnnouncement, KeyFragmentHeader};
+use blindlist_protocol::messages::client::{Admission, KeyAnnouncement, compute_tag};
+use blindlist_protocol::messages::keys::KeyFragmentHeader;
 use blindlist_protocol::{
     ConfigError, Delegation, Digest, KeyStatement, NodeConfig, NodeSecret, Party, Role, Signed, Trust, decode, encode,
 };

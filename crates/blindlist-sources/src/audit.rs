@@ -3,8 +3,8 @@
 use blindlist_table::{METADATA_SHARD_COUNT, MetadataKey, iter_metadata_entries, write_metadata_entry};
 use serde::{Deserialize, Serialize};
 
-use crate::catalog::{RESERVED_PREFIX, create_reserved_key, is_reserved_key};
 use crate::feed_guard::format_time;
+use crate::reserved_keys::{RESERVED_PREFIX, create_reserved_key, is_reserved_key};
 use crate::{SourceError, Sources, Update};
 
 /// The oldest events are removed beyond this many bytes.

@@ -5,148 +5,17 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
-use blindlist_table::{Metadata, MetadataKey, write_metadata_entry};
-use serde::de::DeserializeOwned;
+use blindlist_table::{Metadata, write_metadata_entry};
 use serde::{Deserialize, Serialize};
 
-use crate::entry::Origin;
+use crate::feed_state::{FeedState, ImportStamp, PublishedSettings};
 use crate::migration::read_earlier_feeds;
+use crate::reserved_keys::{FORMAT_FLAG, ReservedKey, create_reserved_key};
 use crate::{Hash, SourceError};
 
 /// The value of [`ReservedKey::Format`] is this number with the high bit set. That is an incomplete integer, which the
 /// releases without a version refuse.
 const FORMAT_VERSION: u8 = 3;
-pub(crate) const FORMAT_FLAG: u8 = 0x80;
-
-/// Starts each key that is not an entry's. Those of the audit trail end in a sequence number.
-pub(crate) const RESERVED_PREFIX: [u8; 24] = [u8::MAX; 24];
-
-/// The last byte of a key of the catalog. The other bytes are 0xff, so these keys follow all others.
-#[derive(Clone, Copy)]
-pub(crate) enum ReservedKey {
-    Format = 0,
-    Allowlist = 1,
-    Held = 2,
-    RequestedExpressions = 5,
-    HasReplacement = 6,
-    Feeds = 10,
-    RemovedFeeds = 11,
-    Settings = 12,
-    Exceptions = 13,
-    ExceptionOverrides = 14,
-    HasDomainList = 15,
-    Expiry = 16,
-    IsFrozen = 17,
-}
-
-/// Returns the reserved key with the last byte `index`.
-pub(crate) fn create_reserved_key(index: u8) -> MetadataKey {
-    let mut key = [u8::MAX; 32];
-    key[31] = index;
-    key
-}
-
-pub(crate) fn is_reserved_key(key: &MetadataKey) -> bool {
-    key.starts_with(&RESERVED_PREFIX)
-}
-
-/// Decodes the value of the reserved key `index`, and ignores trailing bytes.
-pub(crate) fn read_reserved_value<T: DeserializeOwned + Default>(
-    metadata: &Metadata,
-    index: u8,
-) -> Result<T, SourceError> {
-    Ok(metadata.get_value(&create_reserved_key(index)).map(postcard::from_bytes).transpose()?.unwrap_or_default())
-}
-
-impl ReservedKey {
-    fn read_value<T: DeserializeOwned + Default>(self, metadata: &Metadata) -> Result<T, SourceError> {
-        read_reserved_value(metadata, self as u8)
-    }
-
-    fn encode_value<T: Serialize + Default + PartialEq>(self, value: &T) -> (u8, Vec<u8>) {
-        let bytes = (*value != T::default()).then(|| postcard::to_stdvec(value).expect("a Vec has no size limit"));
-        (self as u8, bytes.unwrap_or_default())
-    }
-}
-
-/// A modification time, in Unix seconds and nanoseconds.
-pub(crate) type FileTime = (i64, i64);
-
-/// The start of the BLAKE3 hash of a file's bytes.
-pub(crate) type FileDigest = [u8; 16];
-
-/// When and where a watched file was last imported.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct ImportStamp {
-    /// The latest modification time of an imported file.
-    pub modification_time: FileTime,
-    /// The publisher that has imported the last one. Earlier releases have not recorded it.
-    pub publisher_id: Option<u64>,
-    /// That of the last one, unless it was downloaded or an earlier release has imported it.
-    pub file_digest: Option<FileDigest>,
-}
-
-/// The last file of a feed of which nothing was held.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct AppliedFile {
-    /// The latest modification time of an applied file that was not truncated.
-    pub modification_time: FileTime,
-    /// The latest one of an applied file that was declared complete, or from which a later one has removed an entry. A
-    /// continuation of the last file must be newer.
-    pub superseded_time: FileTime,
-    /// The last entry of the last complete file.
-    pub last_entry: Option<Hash>,
-    pub entry_count: u64,
-    /// The last `entry_count` that was not 0.
-    pub nonzero_count: u64,
-    /// The entries that other lines of the file cancelled.
-    pub cancelled_count: u64,
-}
-
-/// What the publisher knows of one feed.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct FeedState {
-    /// Names the feed in the state of its entries.
-    pub id: u32,
-    pub stamp: ImportStamp,
-    /// Changes whenever the file or the import options may have changed. It differs between hosts.
-    pub fingerprint: String,
-    /// That of the last imported file.
-    pub content_digest: [u8; 32],
-    /// When a file with `content_digest` was first imported, in Unix seconds.
-    pub change_time: Option<u64>,
-    /// The distinct entries of the last imported file.
-    pub entry_count: u64,
-    /// The columns that its import has used and ignored.
-    pub columns: Option<String>,
-    pub applied: AppliedFile,
-    /// The fault of a feed whose entries differ from those of the last imported file.
-    pub hold: Option<String>,
-    /// When the same file must be imported again, in Unix seconds.
-    pub next_import_time: Option<u64>,
-    /// Whether a rollback of this feed has replaced its contents, so that its files are ignored.
-    pub is_rolled_back: bool,
-    /// The digest of the URL from which its last file was downloaded.
-    pub url_digest: Option<String>,
-    pub delayed: DelayedChanges,
-}
-
-/// Since when every file of a feed has had each change that waits for `removal_delay`, in Unix seconds.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct DelayedChanges {
-    /// The entries and exceptions that the files lack, and those of a new unterminated last line.
-    pub start_times: BTreeMap<Hash, u64>,
-    /// The fall of [`AppliedFile::cancelled_count`].
-    pub cancellation_loss_time: Option<u64>,
-}
-
-/// The contents of `feeds.toml` that apply.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct PublishedSettings {
-    /// TOML without comments.
-    pub text: String,
-    pub stamp: ImportStamp,
-}
 
 /// Why an entry is not listed without a person's action.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -273,11 +142,6 @@ impl Catalog {
                 write_metadata_entry(output, &key, value);
             }
         }
-    }
-
-    /// Returns the origin of the records without state. A replacement names or removes every unattributed record.
-    pub fn get_default_origin(&self) -> Origin {
-        if self.has_replacement { Origin::Replacement } else { Origin::Unattributed }
     }
 
     pub fn find_feed_name(&self, feed_id: u32) -> Option<&str> {

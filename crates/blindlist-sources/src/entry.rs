@@ -8,8 +8,9 @@ use blindlist_table::{MAX_DETAIL_SIZE, Record, ThreatType};
 use serde::de::Error;
 use serde::{Deserialize, Deserializer, Serialize};
 
-use crate::catalog::{SourceId, is_reserved_key};
-use crate::{Hash, SourceError, Sources};
+use crate::catalog::{Catalog, SourceId};
+use crate::reserved_keys::is_reserved_key;
+use crate::{Hash, SourceError};
 
 /// A longer detail that equals that of the entry's record is stored only in the table. That halves the replicated bytes
 /// of such an entry, and costs a table lookup whenever it is decoded.
@@ -372,13 +373,9 @@ fn take_part<'a, T: Deserialize<'a>>(bytes: &mut &'a [u8]) -> postcard::Result<O
     Ok(Some(part))
 }
 
-impl Sources<'_> {
-    pub(crate) fn decode_entry<'a>(&self, hash: &Hash, value: &'a [u8]) -> Result<Entry<'a>, SourceError> {
-        Entry::decode(value, self.catalog.get_default_origin(), || self.get_record(hash))
-    }
-
-    /// Returns the state of `hash`. It reads a whole shard of the metadata.
-    pub(crate) fn find_entry(&self, hash: &Hash) -> Result<Entry<'_>, SourceError> {
-        self.decode_entry(hash, self.metadata.get_value(hash).unwrap_or_default())
+impl Catalog {
+    /// Returns the origin of the records without state. A replacement names or removes every unattributed record.
+    pub fn get_default_origin(&self) -> Origin {
+        if self.has_replacement { Origin::Replacement } else { Origin::Unattributed }
     }
 }

@@ -5,8 +5,9 @@ use std::collections::BTreeSet;
 use blindlist_table::METADATA_SHARD_COUNT;
 use rayon::prelude::*;
 
-use crate::catalog::{Catalog, SourceId, is_reserved_key};
+use crate::catalog::{Catalog, SourceId};
 use crate::entry::Header;
+use crate::reserved_keys::is_reserved_key;
 use crate::rewrite::{Effect, Scope};
 use crate::{AuditNote, Hash, SourceError, Sources, Update};
 

@@ -6,7 +6,7 @@ use std::time::{Duration, UNIX_EPOCH};
 use blindlist_feed::Ending;
 
 use crate::Hash;
-use crate::catalog::{AppliedFile, DelayedChanges, FeedState, FileTime, ImportStamp};
+use crate::feed_state::{AppliedFile, DelayedChanges, FeedState, FileTime, ImportStamp};
 use crate::guard::{FEW_ENTRIES, SizeChange, has_end_marker};
 
 /// A few unknown entries in place of over this many times as many are the links of an error response.

@@ -6,11 +6,13 @@ use blindlist_table::{METADATA_SHARD_COUNT, get_metadata_shard_index};
 use blindlist_url::hash_expression;
 use rayon::prelude::*;
 
-use crate::catalog::{AppliedFile, Catalog, FeedState, ImportStamp, PublishedSettings, SourceId, is_reserved_key};
+use crate::catalog::{Catalog, SourceId};
 use crate::contents::StatedEntry;
 use crate::entry::{Entry, Listing};
 use crate::feed_guard::{FeedDifference, Verdict};
+use crate::feed_state::{AppliedFile, FeedState, ImportStamp, PublishedSettings};
 use crate::guard::{SizeChange, list_unterminated_hashes};
+use crate::reserved_keys::is_reserved_key;
 use crate::rewrite::{Effect, Item, Scope};
 use crate::{Contents, Hash, ParsedFile, SizeOverrides, SourceError, Sources, Update};
 

@@ -9,9 +9,10 @@ use std::time::{Duration, Instant};
 use blindlist_runtime::lock;
 use serde::{Deserialize, Serialize};
 
-use crate::catalog::{Catalog, FeedState, ImportStamp, PublishedSettings};
+use crate::catalog::Catalog;
 use crate::feed_files::{DirectoryListing, FeedFile, may_be_temporary};
 use crate::feed_settings::{SETTINGS_FILE_NAME, WatchedSettings, normalize_settings, parse_settings};
+use crate::feed_state::{FeedState, ImportStamp, PublishedSettings};
 use crate::{
     Contents, EditContext, Failure, FeedAction, FeedBatch, FeedDirectory, FeedRefusal, HeldEntry, ListEditor,
     PublishReport, SizeOverrides, Update,

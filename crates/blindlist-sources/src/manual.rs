@@ -7,10 +7,11 @@ use blindlist_url::hash_expression;
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
-use crate::catalog::{Catalog, SourceId, is_reserved_key};
+use crate::catalog::{Catalog, SourceId};
 use crate::contents::{StatedEntry, find_stated_entry};
 use crate::entry::{BaseStatement, Entry, Header, Origin, RecordValue};
 use crate::exceptions::create_exception;
+use crate::reserved_keys::is_reserved_key;
 use crate::rewrite::{Effect, Resolver, Scope};
 use crate::state::{find_change, get_upsert, is_exception};
 use crate::{Contents, FileEnding, Hash, HeldEntry, SizeOverrides, SourceError, Sources, Update};

@@ -5,9 +5,8 @@ use std::collections::BTreeMap;
 use blindlist_table::Metadata;
 use serde::Deserialize;
 
-use crate::catalog::{
-    AppliedFile, FORMAT_FLAG, FeedState, FileTime, ImportStamp, create_reserved_key, read_reserved_value,
-};
+use crate::feed_state::{AppliedFile, FeedState, FileTime, ImportStamp};
+use crate::reserved_keys::{FORMAT_FLAG, create_reserved_key, read_reserved_value};
 use crate::{Hash, SourceError};
 
 const FORMAT_1_FEEDS_KEY: u8 = 0;

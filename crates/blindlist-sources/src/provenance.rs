@@ -7,9 +7,10 @@ use blindlist_url::hash_expression;
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
-use crate::catalog::{Catalog, SourceId, is_reserved_key};
+use crate::catalog::{Catalog, SourceId};
 use crate::entry::{Entry, Header, Origin, has_entry_state};
 use crate::feed_guard::format_time;
+use crate::reserved_keys::is_reserved_key;
 use crate::state::is_exception;
 use crate::{Hash, HoldCause, Override, SourceError, Sources, parse_argument};
 

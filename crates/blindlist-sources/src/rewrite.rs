@@ -8,8 +8,9 @@ use blindlist_table::{
 use blindlist_url::{CanonicalUrl, hash_expression};
 use rayon::prelude::*;
 
-use crate::catalog::{Catalog, is_reserved_key};
+use crate::catalog::Catalog;
 use crate::entry::{Entry, Header, has_entry_state};
+use crate::reserved_keys::is_reserved_key;
 use crate::state::{find_change, get_upsert};
 use crate::{Hash, HeldEntry, HoldCause, SourceError, Sources, Update};
 

@@ -8,8 +8,8 @@ use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
 use crate::allowlist::parse_entry;
-use crate::catalog::is_reserved_key;
 use crate::entry::{Header, RecordValue};
+use crate::reserved_keys::is_reserved_key;
 use crate::{Hash, Provenance, SourceError, Sources, parse_argument};
 
 /// A listed entry.

@@ -9,7 +9,7 @@ use blindlist_table::{
 use rayon::prelude::*;
 
 use crate::catalog::Catalog;
-use crate::entry::Header;
+use crate::entry::{Entry, Header};
 use crate::{Hash, PopularHosts, SourceError};
 
 /// The changes that one operation makes.
@@ -201,5 +201,16 @@ impl<'a> Sources<'a> {
             metadata_changes: compact_metadata_changes(metadata_changes, Header::find_expression),
             reads_whole_table: self.has_listed_hashes.into_inner(),
         }
+    }
+}
+
+impl Sources<'_> {
+    pub(crate) fn decode_entry<'a>(&self, hash: &Hash, value: &'a [u8]) -> Result<Entry<'a>, SourceError> {
+        Entry::decode(value, self.catalog.get_default_origin(), || self.get_record(hash))
+    }
+
+    /// Returns the state of `hash`. It reads a whole shard of the metadata.
+    pub(crate) fn find_entry(&self, hash: &Hash) -> Result<Entry<'_>, SourceError> {
+        self.decode_entry(hash, self.metadata.get_value(hash).unwrap_or_default())
     }
 }

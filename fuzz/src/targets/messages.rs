@@ -6,11 +6,10 @@ use std::sync::Arc;
 use blindlist_link::{
     Download, FRAME_LANE_CHUNK, FRAME_LANE_REQUEST, Frames, LaneSender, Object, PlaintextTick, Shape,
 };
-use blindlist_protocol::messages::client::{RequestHeader, ResponseStatus};
+use blindlist_protocol::messages::client::{KeyAnnouncement, RequestHeader, ResponseStatus};
 use blindlist_protocol::messages::control::{
     FreshnessGrant, FreshnessRequest, SliceAssignment, VersionUse, WorkerStatus,
 };
-use blindlist_protocol::messages::keys::KeyAnnouncement;
 use blindlist_protocol::messages::replication::{CreationAges, HistoryObject, Rejection, ReplicaReport};
 use blindlist_protocol::messages::{Message, ObjectName};
 use blindlist_protocol::{

@@ -12,9 +12,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use blindlist_link::{FRAME_LANE_CHUNK, Schedule};
-use blindlist_protocol::messages::client::ResponseStatus;
+use blindlist_protocol::messages::client::{KeyAnnouncement, ResponseStatus};
 use blindlist_protocol::messages::fragments::FragmentHeader;
-use blindlist_protocol::messages::keys::KeyAnnouncement;
 use blindlist_protocol::messages::{Fetcher, Message};
 use blindlist_protocol::{ClientConfig, ConfigError, Operator, ProfileListing, Trust};
 use blindlist_runtime::{Executor, Node, Now, Random, SocketIndex, Time, Transmit};

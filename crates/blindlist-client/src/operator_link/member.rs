@@ -15,8 +15,7 @@ use std::time::Duration;
 
 use blindlist_link::{ClientLink, Frames};
 use blindlist_protocol::LinkProfile;
-use blindlist_protocol::messages::client::{Admission, ResponseStatus, TagKey};
-use blindlist_protocol::messages::keys::KeyAnnouncement;
+use blindlist_protocol::messages::client::{Admission, KeyAnnouncement, ResponseStatus, TagKey};
 use blindlist_runtime::{Now, Time};
 
 const MIN_TIMEOUT: Duration = Duration::from_secs(1);

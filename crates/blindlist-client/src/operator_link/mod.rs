@@ -15,9 +15,8 @@ use std::time::Duration;
 
 use blindlist_link::{ClientLink, FrameWriter, Frames, Shape};
 use blindlist_protocol::messages::client::{
-    Admission, ClientLayout, Intent, RequestHeader, ResponseStatus, TagKey, Ticket,
+    Admission, ClientLayout, Intent, KeyAnnouncement, RequestHeader, ResponseStatus, TagKey, Ticket,
 };
-use blindlist_protocol::messages::keys::KeyAnnouncement;
 use blindlist_protocol::messages::{Message, is_sequence_after};
 use blindlist_protocol::{Digest, Directory, DirectoryGroup, NodeId, Operator, Role, Trust};
 use blindlist_runtime::{Now, Random, Time, Transmit};

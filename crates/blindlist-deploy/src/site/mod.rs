@@ -36,8 +36,8 @@ pub use self::machines::NewMachine;
 pub use self::node_keys::KeyMode;
 pub use self::receiver::receive_request;
 pub use self::remote::NodeKeyState;
-pub use self::root::RootKey;
 pub use self::seeding::{SeedOutcome, has_first_version};
+pub use self::signer_state::RootKey;
 use crate::config::{
     PublisherSection, WorkerSection, create_invalid_file_error, override_worker_layout, read_key_statements, read_toml,
 };

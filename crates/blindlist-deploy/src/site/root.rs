@@ -1,7 +1,7 @@
 //! Everything that needs a party's root key. It runs on an offline machine, on a copy of the site's public files.
 
 use std::fs;
-use std::path::{Component, Path, PathBuf};
+use std::path::{Path, PathBuf};
 
 use blindlist_api::ApiError;
 use blindlist_protocol::{
@@ -12,38 +12,16 @@ use blindlist_runtime::OsRandom;
 use serde::{Deserialize, Serialize};
 
 use super::node_keys::KeyRequest;
-use super::signer_state::SignerState;
+use super::signer_state::{RootKey, SignerState, resolve_links};
 use super::{DeploymentDirectory, SitePlan, check_absent};
-use crate::config::{
-    create_invalid_file_error, read_secret_toml, read_toml, replace_toml, write_secret_toml, write_toml,
-};
+use crate::config::{create_invalid_file_error, read_toml, replace_toml, write_secret_toml, write_toml};
 use crate::placement::collect_endpoints;
-
-/// The contents of a root key file.
-#[derive(Debug, Serialize, Deserialize)]
-pub struct RootKey {
-    pub(crate) root_key: SecretKey,
-    #[serde(skip)]
-    pub(crate) path: PathBuf,
-}
 
 /// The contents of `PARTY-root.toml`.
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 struct PublicRoot {
     public_key: PublicKey,
-}
-
-impl RootKey {
-    /// Reads the key file at `path`.
-    pub fn read(path: &Path) -> Result<Self, ApiError> {
-        Ok(Self { path: resolve_links(path), ..read_secret_toml(path)? })
-    }
-
-    /// Returns the secret if it is the newest root of `party`, and gives `site` the statement beside the key.
-    pub(super) fn get_secret(&self, site: &DeploymentDirectory, party: Party) -> Result<&SecretKey, ApiError> {
-        SignerState::open(site, self, party)?.save_files(&self.root_key).map(|()| &self.root_key)
-    }
 }
 
 impl DeploymentDirectory {
@@ -222,17 +200,4 @@ impl DeploymentDirectory {
     pub(super) fn get_root_file(&self, party: Party) -> PathBuf {
         self.get_public_file(&format!("{party}-root"))
     }
-}
-
-/// Like [`Path::canonicalize`], for a path whose last components need not exist.
-fn resolve_links(path: &Path) -> PathBuf {
-    let mut resolved = PathBuf::new();
-    for component in std::path::absolute(path).unwrap_or_default().components() {
-        match component {
-            Component::ParentDir => drop(resolved.pop()),
-            _ => resolved.push(component),
-        }
-        resolved = resolved.canonicalize().unwrap_or(resolved);
-    }
-    resolved
 }

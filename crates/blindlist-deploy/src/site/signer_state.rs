@@ -1,18 +1,18 @@
-//! What a party's root has last signed, in a file beside the root key.
+//! A party's root key, and what it has last signed, in a file beside it.
 //!
 //! A site may be an old backup, and so may the root key's directory. Each command with a root key therefore starts
 //! from the merge of the two.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::path::PathBuf;
+use std::path::{Component, Path, PathBuf};
 
 use blindlist_api::ApiError;
 use blindlist_protocol::{Delegation, KeyId, KeyStatement, MinKeySerial, Party, SecretKey, Signed, get_key_id};
 use blindlist_runtime::OsRandom;
 use serde::{Deserialize, Serialize};
 
-use super::{DeploymentDirectory, RootKey, SitePlan, get_site_name};
-use crate::config::{create_invalid_file_error, read_toml, replace_toml};
+use super::{DeploymentDirectory, SitePlan, get_site_name};
+use crate::config::{create_invalid_file_error, read_secret_toml, read_toml, replace_toml};
 
 const FORMAT_VERSION: u8 = 2;
 
@@ -27,6 +27,39 @@ struct StateFile {
     /// The serial of the newest signed directory, by site name.
     #[serde(default)]
     directory_serials: BTreeMap<String, u32>,
+}
+
+/// The contents of a root key file.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct RootKey {
+    pub(crate) root_key: SecretKey,
+    #[serde(skip)]
+    pub(crate) path: PathBuf,
+}
+
+impl RootKey {
+    /// Reads the key file at `path`.
+    pub fn read(path: &Path) -> Result<Self, ApiError> {
+        Ok(Self { path: resolve_links(path), ..read_secret_toml(path)? })
+    }
+
+    /// Returns the secret if it is the newest root of `party`, and gives `site` the statement beside the key.
+    pub(super) fn get_secret(&self, site: &DeploymentDirectory, party: Party) -> Result<&SecretKey, ApiError> {
+        SignerState::open(site, self, party)?.save_files(&self.root_key).map(|()| &self.root_key)
+    }
+}
+
+/// Like [`Path::canonicalize`], for a path whose last components need not exist.
+pub(super) fn resolve_links(path: &Path) -> PathBuf {
+    let mut resolved = PathBuf::new();
+    for component in std::path::absolute(path).unwrap_or_default().components() {
+        match component {
+            Component::ParentDir => drop(resolved.pop()),
+            _ => resolved.push(component),
+        }
+        resolved = resolved.canonicalize().unwrap_or(resolved);
+    }
+    resolved
 }
 
 pub(super) struct SignerState<'a> {

@@ -5,7 +5,7 @@
 //! where they are substring patterns. An `@@` or `$badfilter` rule cancels its file's rules for the same host or URL,
 //! and an `@@` rule is also an exception to the wider ones. `$important` yields only to `$important`.
 
-use crate::entry::EntryBuffer;
+use crate::entry_buffer::EntryBuffer;
 use crate::location::{contains_any, has_prefix, parse_location, parse_url};
 use crate::{Location, SkipReason};
 

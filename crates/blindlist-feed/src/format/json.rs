@@ -12,7 +12,8 @@ use super::object::{MispObject, ObjectParser, Parent, is_list_line, parse_cells}
 use super::stix;
 use super::table::{Cell, Export, Role};
 use crate::collector::{Collector, FileCollector};
-use crate::entry::{EntryBuffer, Fields, Position};
+use crate::entry::Position;
+use crate::entry_buffer::{EntryBuffer, Fields};
 use crate::error::quote_names;
 use crate::input::{RecordLimiter, count_newlines};
 use crate::location::{parse_location, trim_padding};

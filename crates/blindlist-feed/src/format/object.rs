@@ -9,7 +9,7 @@ use serde_json::value::{RawValue, Value};
 
 use super::stix;
 use super::table::{CONTAINER_VALUES, Cell, ColumnLayout, Export, Role, SAMPLE_ROW_COUNT, meets_condition};
-use crate::entry::EntryBuffer;
+use crate::entry_buffer::EntryBuffer;
 use crate::{ColumnReport, FeedFormat, FeedSettings, ImportMode, ImportOptions, RefusalReason, SkipReason};
 
 /// Limits the text that each attribute of a MISP object repeats.

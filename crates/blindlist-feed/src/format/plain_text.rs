@@ -2,7 +2,7 @@
 
 use super::table::{Role, Verdict, is_withdrawal, parse_threat_type};
 use super::{adblock, is_comment};
-use crate::entry::{EntryBuffer, Fields};
+use crate::entry_buffer::{EntryBuffer, Fields};
 use crate::location::{
     contains_any, has_private_address, is_ip_address, is_local_host, list_url_columns, parse_location, parse_url,
     remove_quotes, trim_padding,

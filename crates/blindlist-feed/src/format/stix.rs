@@ -9,7 +9,7 @@ use serde::Deserialize;
 
 use super::table::{is_withdrawal, parse_threat_type};
 use crate::cancellations::IndicatorVersion;
-use crate::entry::{EntryBuffer, Fields};
+use crate::entry_buffer::{EntryBuffer, Fields};
 use crate::location::{parse_location, trim_padding};
 use crate::{ColumnReport, SkipReason};
 

@@ -17,7 +17,7 @@ use self::role::is_time_column;
 use self::sample::Sample;
 use self::vocabulary::Keyword;
 pub(super) use self::vocabulary::{Verdict, is_withdrawal, parse_threat_type};
-use crate::entry::EntryBuffer;
+use crate::entry_buffer::EntryBuffer;
 use crate::settings::SettingHint;
 use crate::{
     ColumnName, ColumnReport, FeedFormat, FeedSettings, ImportMode, ImportOptions, RefusalReason, RowCondition,

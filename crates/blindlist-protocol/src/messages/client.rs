@@ -13,13 +13,12 @@
 //! bytes beside "full". No third party knows it, so another manifest matches with probability 2^-48 and cannot be
 //! searched for. A validity counts only for the manifest that matches.
 
-use blindlist_link::{FRAME_HEADER_SIZE, Shape};
+use blindlist_link::{FRAME_HEADER_SIZE, FrameWriter, Shape};
 use serde::{Deserialize, Serialize};
 use zerocopy::little_endian::{U16, U32, U64};
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned};
 
 use super::fragments::FragmentLayout;
-use super::keys::KeyAnnouncement;
 use super::{Message, ObjectName};
 use crate::{ByteArray, CLIENT_DATAGRAM_SIZE, ConfigError, Digest, LinkProfile, SlotFormat, SlotKind, VersionId};
 
@@ -249,4 +248,27 @@ fn choose_fragment_layout(
         })
         .min_by_key(|(_, shape)| shape.get_cost());
     best.ok_or_else(|| ConfigError::Invalid(format!("no response shape holds shares of share_size={share_size}")))
+}
+
+/// The statements that a frontend holds. It follows the status of every response.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct KeyAnnouncement {
+    /// Indexed by party. It is 0 for a party without a statement.
+    pub serials: [u16; 3],
+    /// The [tag](compute_tag) of the other operator's statement, under the key of the status.
+    pub peer_tag: VersionTag,
+}
+
+impl Message for KeyAnnouncement {
+    const KIND: u8 = 24;
+    const MAX_SIZE: usize = 15;
+}
+
+impl KeyAnnouncement {
+    /// Appends the frame within the room that is reserved for `status`. Only three versions with numbers from 2^56 on leave none.
+    pub fn write_after_status(&self, writer: &mut FrameWriter<'_>, status: &ResponseStatus) {
+        if status.get_size() + FRAME_HEADER_SIZE + self.get_size() <= ResponseStatus::MAX_SIZE {
+            self.write_frame(writer);
+        }
+    }
 }

@@ -5,8 +5,8 @@ use serde::{Deserialize, Serialize};
 
 use super::Message;
 use crate::{
-    ConfigError, Delegated, Digest, HistoryCertificate, LayoutLimits, MAX_PUBLISHERS, Receipt, Replication, Role,
-    STORE_COUNT, Signable, VersionId, VersionKey,
+    ConfigError, Delegated, Digest, HistoryCertificate, HistoryScope, LayoutLimits, MAX_PUBLISHERS, Receipt,
+    Replication, Role, STORE_COUNT, Signable, VersionId, VersionKey,
 };
 
 /// A publisher's claim to an epoch, and its proposal of a version in that epoch.
@@ -193,6 +193,14 @@ pub fn compute_replication_shape(replication: &Replication, sender: Role) -> Res
     ];
     Shape::fit_frames(replication.datagram_size, &frames, replication.get_lane_bytes(sender))
         .map_err(ConfigError::from_cause)
+}
+
+impl HistoryScope {
+    /// Returns whether `ballot` counts in this history. That of a seed file precedes the restore whose base it names.
+    pub fn accepts_ballot(&self, ballot: &Ballot) -> bool {
+        ballot.history_id == self.id()
+            || ballot.epoch == 0 && ballot.version.is_some() && ballot.version == self.get_base()
+    }
 }
 
 #[cfg(test)]

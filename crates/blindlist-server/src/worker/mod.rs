@@ -109,7 +109,7 @@ impl Worker {
         options: WorkerOptions,
         now: Now,
     ) -> Result<Self, StartError> {
-        owner_file::check_owner(&*resources.disk, &config.trust)?;
+        owner_file::check_owner(&*resources.disk, &config.trust, table_files::read_table_generation)?;
         let keys = NodeKeys::open(config, Role::Worker, &secret, &resources, now)?;
         let trust = keys.trust().clone();
         let link_profile = &trust.get_link_profiles().newest.clone();

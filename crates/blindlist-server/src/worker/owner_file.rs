@@ -5,7 +5,6 @@ use std::io;
 use blindlist_protocol::{Digest, Roots, Signable, TrustAnchors, decode, encode};
 use blindlist_runtime::Disk;
 
-use super::table_files::read_table_generation;
 use crate::replica::files::{open_file, seal_file};
 
 /// The name of the file, and of its format.
@@ -19,8 +18,13 @@ fn read_owner(disk: &dyn Disk) -> Option<(Digest, Roots)> {
     decode(open_file(FILE_NAME, &disk.read_file(FILE_NAME).ok()?).ok()?).ok()
 }
 
-/// Fails if `disk` holds the table of another deployment or generation than that of `anchors`.
-pub(super) fn check_owner(disk: &dyn Disk, anchors: &TrustAnchors) -> io::Result<()> {
+/// Fails if `disk` holds the table of another deployment or generation than that of `anchors`. Without the file,
+/// `read_table_generation` tells that.
+pub(super) fn check_owner(
+    disk: &dyn Disk,
+    anchors: &TrustAnchors,
+    read_table_generation: fn(&dyn Disk) -> Option<Digest>,
+) -> io::Result<()> {
     let (generation, roots) = create_owner(anchors);
     // Without the file, only the table's manifest tells anything, and it does not name the roots.
     let owner = read_owner(disk).or_else(|| Some((read_table_generation(disk)?, roots.clone())));

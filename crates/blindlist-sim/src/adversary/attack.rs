@@ -4,9 +4,8 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use blindlist_link::{FRAME_LANE_CHUNK, FRAME_LANE_REQUEST, FrameWriter, LaneSender, Object, SessionId};
-use blindlist_protocol::messages::client::{ListedVersion, ResponseStatus, SlotHeader};
+use blindlist_protocol::messages::client::{KeyAnnouncement, ListedVersion, ResponseStatus, SlotHeader};
 use blindlist_protocol::messages::fragments::FragmentHeader;
-use blindlist_protocol::messages::keys::KeyAnnouncement;
 use blindlist_protocol::messages::{Message, ObjectName};
 use blindlist_protocol::{ByteArray, Delegated, MAX_LISTED_VERSIONS, Manifest, NodeSecret, VersionId, decode, encode};
 use blindlist_runtime::Random;

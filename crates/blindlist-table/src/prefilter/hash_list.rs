@@ -1,8 +1,10 @@
 //! Sorted lists of full hashes, and their encoding.
 
-use super::{FilterMatch, MAX_POPULAR_SITES, PrefilterFormat, cancel_pairs};
+use super::{FilterMatch, PrefilterFormat, cancel_pairs};
 use crate::encoding::{DecodeError, Reader};
 
+/// Maximum number of hashes in [`PopularSites`](super::PopularSites).
+pub const MAX_POPULAR_SITES: usize = 1 << 20;
 /// Maximum number of exception records in a table that has a prefilter. Their hashes take 1 MiB in every client.
 pub const MAX_EXCEPTION_COUNT: usize = 1 << 15;
 

@@ -28,9 +28,9 @@ use std::fmt;
 pub use delta::PrefilterDelta;
 pub use format::{PREFIX_BITS_RANGE, PrefilterFormat};
 use hash_list::HashLists;
-pub use hash_list::MAX_EXCEPTION_COUNT;
+pub use hash_list::{MAX_EXCEPTION_COUNT, MAX_POPULAR_SITES};
 pub use layered::LayeredPrefilter;
-pub use popular_sites::{MAX_POPULAR_SITES, PopularSites};
+pub use popular_sites::PopularSites;
 use set::MemberSet;
 pub use snapshot::SnapshotStorage;
 #[cfg(feature = "builder")]

@@ -3,12 +3,9 @@
 use std::fmt;
 use std::sync::Arc;
 
-use super::hash_list::{read_hashes, write_hashes};
+use super::hash_list::{MAX_POPULAR_SITES, read_hashes, write_hashes};
 use super::{PrefilterError, PrefilterFormat, check_hash_count};
 use crate::encoding::{DecodeError, FORMAT_HEADER_SIZE, Format};
-
-/// Maximum number of hashes in [`PopularSites`].
-pub const MAX_POPULAR_SITES: usize = 1 << 20;
 
 const POPULAR_SITES_FORMAT: Format = Format { magic: "BLPS", version: 1 };
 

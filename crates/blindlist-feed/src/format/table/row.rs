@@ -7,7 +7,7 @@ use std::borrow::Cow;
 use super::vocabulary::{IndicatorType, Keyword, Verdict, is_withdrawal, parse_flag, parse_threat_type};
 use super::{CONTAINER_VALUES, Cell, Column, ColumnLayout, Role, meets_condition};
 use crate::cancellations::Ambiguity;
-use crate::entry::{EntryBuffer, Fields};
+use crate::entry_buffer::{EntryBuffer, Fields};
 use crate::error::{quote_name, quote_names};
 use crate::location::{contains_any, parse_location, trim_padding};
 use crate::settings::SettingHint;

@@ -19,7 +19,7 @@ use blindlist_runtime::read_clock;
 use blindlist_table::MAX_RECORDS;
 use clap::value_parser;
 
-pub use self::restore::describe_restore;
+pub use self::pushed_seed::describe_restore;
 use super::selection::NodeSelection;
 use super::spec::SpecArguments;
 use crate::output::{print_json, print_line};

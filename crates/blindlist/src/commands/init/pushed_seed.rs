@@ -4,11 +4,10 @@ use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use blindlist_deploy::site::{DeploymentDirectory, SeedOutcome};
-use blindlist_protocol::{Manifest, NodeId, Party, ShortVersionId};
+use blindlist_protocol::{Manifest, NodeId, Party, RestoreDeclaration, ShortVersionId};
 use blindlist_runtime::read_clock;
 use blindlist_server::verify_seed_file;
 
-use super::restore::describe_restore;
 use crate::commands::export::is_seed_file;
 use crate::output::print_progress;
 
@@ -61,4 +60,8 @@ pub fn check_seed_outcomes(outcomes: &[(NodeId, SeedOutcome)]) -> Result<()> {
         "no node took the seed file, since all have later versions"
     );
     Ok(())
+}
+
+pub fn describe_restore(RestoreDeclaration { serial, base, .. }: &RestoreDeclaration) -> String {
+    format!("history {serial}, which continues from version {} ({})", base.number, base.digest)
 }

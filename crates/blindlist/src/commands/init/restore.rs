@@ -4,9 +4,8 @@ use std::path::PathBuf;
 
 use anyhow::Result;
 use blindlist_deploy::site::{DeploymentDirectory, RootKey};
-use blindlist_protocol::RestoreDeclaration;
 
-use super::pushed_seed::read_seed_manifest;
+use super::pushed_seed::{describe_restore, read_seed_manifest};
 use crate::output::print_line;
 
 #[derive(clap::Args)]
@@ -37,8 +36,4 @@ pub fn declare_restore(site: &DeploymentDirectory, arguments: Arguments) -> Resu
         print_line(format_args!("signed {} in {}", describe_restore(&declaration), path.display()))?;
     }
     Ok(())
-}
-
-pub fn describe_restore(RestoreDeclaration { serial, base, .. }: &RestoreDeclaration) -> String {
-    format!("history {serial}, which continues from version {} ({})", base.number, base.digest)
 }

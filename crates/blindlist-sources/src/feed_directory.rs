@@ -1,0 +1,231 @@
+//! Lists, downloads and parses the files of a watched feed directory.
+
+use std::collections::BTreeMap;
+use std::os::unix::ffi::OsStrExt;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant, UNIX_EPOCH};
+use std::{fs, io};
+
+use blindlist_feed::{ImportOptions, RefusalReason, import_files};
+
+use crate::download::{Downloader, compute_url_digest};
+use crate::feed_files::{DirectoryListing, FeedFile, METADATA_TIMEOUT, READ_TIMEOUT, is_feed_name};
+use crate::feed_settings::{SETTINGS_FILE_NAME, WatchedSettings, create_settings_error, parse_settings};
+use crate::feed_state::ImportStamp;
+use crate::file_access::FileAccess;
+use crate::file_history::FileHistory;
+use crate::{Contents, ParsedFile};
+
+/// Raising it makes publishers parse every file again, after a change to what an import yields.
+const IMPORT_REVISION: u32 = 5;
+/// In the publisher's data directory.
+const DOWNLOAD_DIRECTORY_NAME: &str = "downloads";
+const MAX_LOGGED_ENTRIES: usize = 20;
+/// The file in which release 0.1.0 names the feed files that it published last.
+const FORMAT_1_STATE_FILE_NAME: &str = "published-feeds";
+
+/// Why a file is not imported.
+pub(crate) struct FileRefusal {
+    pub cause: String,
+    /// Whether the same file would be refused again.
+    pub is_permanent: bool,
+}
+
+/// A watched directory, and how its files are imported.
+pub struct FeedDirectory {
+    path: Option<PathBuf>,
+    options: ImportOptions,
+    publisher_id: u64,
+    format_1_state: String,
+    debounce_interval: Duration,
+    access: FileAccess,
+    downloader: Downloader,
+    pub(crate) history: FileHistory,
+}
+
+impl FeedDirectory {
+    /// A file is used once it has been unchanged for `debounce_interval`. `data_directory` is the publisher's, and
+    /// `publisher_id` is the same for each process that runs on it.
+    pub fn new(
+        path: Option<PathBuf>,
+        options: ImportOptions,
+        data_directory: &Path,
+        publisher_id: u64,
+        debounce_interval: Duration,
+    ) -> Self {
+        let format_1_state = fs::read_to_string(data_directory.join(FORMAT_1_STATE_FILE_NAME)).unwrap_or_default();
+        let downloader = Downloader::new(data_directory.join(DOWNLOAD_DIRECTORY_NAME));
+        Self {
+            path,
+            options,
+            publisher_id,
+            format_1_state,
+            debounce_interval,
+            access: FileAccess::default(),
+            downloader,
+            history: FileHistory::load(data_directory),
+        }
+    }
+
+    pub(crate) fn has_path(&self) -> bool {
+        self.path.is_some()
+    }
+
+    /// Returns the stamp of an import of `file` as `name` by this publisher.
+    pub(crate) fn create_stamp(&self, name: &str, file: &FeedFile) -> ImportStamp {
+        ImportStamp {
+            modification_time: file.modification_time,
+            publisher_id: Some(self.publisher_id),
+            file_digest: self.history.get_digest(name, file),
+        }
+    }
+
+    /// Returns the publisher of `stamp`, if it is known to be another one.
+    pub(crate) fn get_other_publisher(&self, stamp: &ImportStamp) -> Option<u64> {
+        stamp.publisher_id.filter(|id| *id != self.publisher_id)
+    }
+
+    fn read_settings(path: &Path) -> io::Result<Option<(FeedFile, String)>> {
+        match path
+            .metadata()
+            .and_then(|metadata| Ok((FeedFile::from_metadata(path, &metadata), fs::read_to_string(path)?)))
+        {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+            result => result.map(Some).map_err(create_settings_error),
+        }
+    }
+
+    /// Also records the files in the history.
+    pub(crate) fn list_files(&self) -> io::Result<DirectoryListing> {
+        let Some(path) = &self.path else { return Ok(DirectoryListing::default()) };
+        let (settings, entries) = self.access.run_operation(path, METADATA_TIMEOUT, |path, _| {
+            let settings = Self::read_settings(&path.join(SETTINGS_FILE_NAME))?;
+            io::Result::Ok((settings, fs::read_dir(path)?.collect::<io::Result<Vec<_>>>()?))
+        })??;
+        let mut files = BTreeMap::new();
+        for entry in entries {
+            let name = entry.file_name();
+            let name = name.to_str().map_or_else(|| name.as_bytes().escape_ascii().to_string(), str::to_owned);
+            if name != SETTINGS_FILE_NAME && is_feed_name(&name) {
+                let file =
+                    self.access.run_operation(&entry.path(), METADATA_TIMEOUT, |path, _| FeedFile::inspect(path));
+                files.extend(file.flatten().transpose().map(|file| (name, file)));
+            }
+        }
+        let listing = DirectoryListing { files, settings };
+        self.history.record_listing(&listing, &self.access);
+        Ok(listing)
+    }
+
+    /// Downloads the feeds that are due, and returns whether there was one.
+    pub(crate) fn download_feeds(&self, unix_seconds: u64) -> io::Result<bool> {
+        let Some((_, text)) = self.list_files()?.settings else { return Ok(false) };
+        let get_download = |(name, settings): (String, io::Result<WatchedSettings>)| {
+            settings.ok()?.download.map(|download| (compute_url_digest(&name, &download.url), download))
+        };
+        Ok(self
+            .downloader
+            .run_downloads(&parse_settings(&text)?.into_iter().filter_map(get_download).collect(), unix_seconds))
+    }
+
+    /// Adds the file of each of `feeds` that has a URL to `listing`, and declares the whole ones complete. Returns the
+    /// faults of the failed downloads.
+    pub(crate) fn add_downloads(
+        &self,
+        listing: &mut DirectoryListing,
+        feeds: &mut BTreeMap<String, io::Result<WatchedSettings>>,
+    ) -> BTreeMap<String, String> {
+        let mut faults = BTreeMap::new();
+        for (name, settings) in feeds.iter_mut().filter_map(|(name, settings)| Some((name, settings.as_mut().ok()?))) {
+            let Some(download) = &settings.download else { continue };
+            let (path, state) = self.downloader.find_download(&download.url);
+            settings.rules.is_complete |= state.is_whole;
+            faults.extend(
+                state.error.map(|error| (name.clone(), format!("unreachable: its download has failed: {error}"))),
+            );
+            let file = if listing.files.contains_key(name) {
+                Err(io::Error::other("it has both a `url` and a file in feed_directory; remove one"))
+            } else {
+                FeedFile::inspect(&path)
+                    .ok()
+                    .flatten()
+                    .ok_or(io::Error::other("this publisher has not downloaded it yet"))
+            };
+            listing.files.insert(name.clone(), file);
+        }
+        faults
+    }
+
+    /// Returns text that changes whenever an import of `file` may give another result.
+    pub(crate) fn compute_fingerprint(&self, file: &FeedFile, settings: &WatchedSettings) -> String {
+        let inputs =
+            (env!("CARGO_PKG_VERSION"), IMPORT_REVISION, self.options.allow_public_suffixes, file.identity, settings);
+        blake3::hash(format!("{inputs:?}").as_bytes()).to_string()
+    }
+
+    /// Returns whether release 0.1.0 has published exactly this file from this data directory.
+    pub(crate) fn is_published_in_format_1(&self, file: &FeedFile) -> bool {
+        let (inode, size, change_time) = file.identity;
+        self.format_1_state.contains(&format!(", {inode}, {size}, {change_time:?})"))
+    }
+
+    /// Waits until the last write to `file`, which was listed at `listing_time`, is `debounce_interval` old.
+    pub(crate) fn debounce_file(&self, file: &FeedFile, listing_time: Instant) {
+        let (seconds, nanoseconds) = file.modification_time;
+        let age = UNIX_EPOCH
+            .elapsed()
+            .ok()
+            .and_then(|now| now.checked_sub(Duration::new(seconds.max(0) as u64, nanoseconds as u32)));
+        std::thread::sleep(self.debounce_interval.saturating_sub(age.unwrap_or_default().max(listing_time.elapsed())));
+    }
+
+    /// Parses `file` at the time `unix_seconds` for a list with `max_records`, unless it has changed since it was listed.
+    pub(crate) fn import_file(
+        &self,
+        (name, file): (&str, &FeedFile),
+        settings: &WatchedSettings,
+        allow_empty: bool,
+        (max_records, unix_seconds): (u64, u64),
+    ) -> Result<(ParsedFile, Contents), FileRefusal> {
+        let now = UNIX_EPOCH + Duration::from_secs(unix_seconds);
+        let options =
+            ImportOptions { settings: settings.import.clone(), allow_empty, max_records, now, ..self.options.clone() };
+        let listed_file = file.clone();
+        let result = self.access.run_operation(&file.path, READ_TIMEOUT, move |path, report_progress| {
+            let result = import_files(&[path.into()], &options, report_progress);
+            if listed_file.is_unchanged() { Ok(result) } else { Err(io::Error::other("the file is being written")) }
+        });
+        let result = result.flatten().map_err(|error| FileRefusal { cause: error.to_string(), is_permanent: false })?;
+        let mut import = result.map_err(|error| FileRefusal {
+            cause: match &error.reason {
+                reason @ RefusalReason::Empty => format!(
+                    "{reason}; only if the feed is really empty, run `feeds accept` to remove all of its entries"
+                ),
+                reason if reason.get_hint().is_some() => {
+                    format!("{reason} under [{name:?}] in {SETTINGS_FILE_NAME}")
+                }
+                reason => reason.to_string(),
+            },
+            is_permanent: !matches!(error.reason, RefusalReason::Io(_)),
+        })?;
+        for entry in import.skipped.iter().take(MAX_LOGGED_ENTRIES) {
+            tracing::warn!("skipped {}", entry.to_string().escape_debug());
+        }
+        tracing::info!("parsed {name:?}: {} entries, {} skipped", import.changes.len(), import.skipped_count);
+        let summary = &import.files[0];
+        let next_change_time = import.next_change_time.and_then(|time| time.duration_since(UNIX_EPOCH).ok());
+        let parsed = ParsedFile {
+            fingerprint: self.compute_fingerprint(file, settings),
+            stamp: self.create_stamp(name, file),
+            rules: settings.rules,
+            ending: summary.ending.clone(),
+            cancelled_count: summary.cancelled_count,
+            columns: summary.columns.as_ref().map(ToString::to_string),
+            next_change_time: next_change_time.map(|time| time.as_secs() + 1),
+            expired_hashes: std::mem::take(&mut import.expired_hashes),
+            url_digest: settings.download.as_ref().map(|download| download.url.clone()),
+            ..ParsedFile::default()
+        };
+        Ok((parsed, import.into()))
+    }
+}
