@@ -5,6 +5,7 @@ use std::io::{self, Write};
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
 
+use blindlist_runtime::replace_file_with;
 use zeroize::Zeroizing;
 
 /// The mode of a file without secrets.
@@ -14,7 +15,7 @@ pub(crate) const SECRET_MODE: u32 = 0o600;
 /// Writes `bytes` to the new file `path`, creating its directory.
 pub fn create_file(path: &Path, bytes: &[u8], mode: u32) -> io::Result<()> {
     let directory = create_parent_directory(path)?;
-    let mut file = OpenOptions::new().write(true).create_new(true).mode(mode).open(path)?;
+    let mut file = open_new_file(path, mode)?;
     let result = file.write_all(bytes).and_then(|()| file.sync_all()).and_then(|()| directory.sync_all());
     // A partial file would block the next attempt, or be taken for a key.
     result.inspect_err(|_| drop(fs::remove_file(path)))
@@ -22,7 +23,10 @@ pub fn create_file(path: &Path, bytes: &[u8], mode: u32) -> io::Result<()> {
 
 /// Like [`create_file`], but atomically replaces an existing file.
 pub fn replace_file(path: &Path, bytes: &[u8], mode: u32) -> io::Result<()> {
-    replace_file_with(path, |temporary_path| create_file(temporary_path, bytes, mode))
+    write_file_with(path, |temporary_path| {
+        let mut file = open_new_file(temporary_path, mode)?;
+        file.write_all(bytes).map(|()| file)
+    })
 }
 
 /// Like [`replace_file`], but leaves a file that already has these `bytes`.
@@ -33,17 +37,19 @@ pub(crate) fn update_file(path: &Path, bytes: &[u8], mode: u32) -> io::Result<()
 
 /// Atomically makes `path` a hard link to `source`, or a copy on another file system.
 pub fn link_file(source: &Path, path: &Path) -> io::Result<()> {
-    replace_file_with(path, |link| fs::hard_link(source, link).or_else(|_| fs::copy(source, link).map(drop)))
+    write_file_with(path, |link| {
+        fs::hard_link(source, link).or_else(|_| fs::copy(source, link).map(drop))?;
+        File::open(link)
+    })
 }
 
-/// Lets `create` make a temporary file, and moves that to `path`.
-pub(crate) fn replace_file_with(path: &Path, create: impl FnOnce(&Path) -> io::Result<()>) -> io::Result<()> {
-    let (directory, temporary_path) = (create_parent_directory(path)?, path.with_added_extension("tmp"));
-    let _ = fs::remove_file(&temporary_path);
-    create(&temporary_path)?;
-    File::open(&temporary_path)?.sync_all()?;
-    fs::rename(temporary_path, path)?;
-    directory.sync_all()
+/// Like [`replace_file_with`], but creates the directory.
+pub(crate) fn write_file_with(path: &Path, create: impl FnOnce(&Path) -> io::Result<File>) -> io::Result<()> {
+    create_parent_directory(path).and_then(|_| replace_file_with(path, create)).map(drop)
+}
+
+fn open_new_file(path: &Path, mode: u32) -> io::Result<File> {
+    OpenOptions::new().write(true).create_new(true).mode(mode).open(path)
 }
 
 fn create_parent_directory(path: &Path) -> io::Result<File> {

@@ -3,7 +3,7 @@
 //! Every role is a [`Node`]. It receives the time as an argument and reaches the outside only through the traits
 //! of this crate, so the same code runs on real sockets and in the simulator.
 //!
-//! Without features it has only those traits. `system` adds what a client needs of Windows, macOS, Linux, Android or
+//! Without features it has only those traits and portable helpers. `system` adds what a client needs of Windows, macOS, Linux, Android or
 //! iOS, and `server` adds the batching driver, the disk and the executor of Linux.
 
 #![forbid(unsafe_code)]
@@ -20,6 +20,7 @@ mod dual_stack;
 mod executor;
 #[cfg(feature = "server")]
 mod file_disk;
+mod file_replacement;
 mod mutex;
 mod node;
 #[cfg(feature = "system")]
@@ -40,6 +41,7 @@ mod time;
 
 pub use disk::{Bytes, Disk};
 pub use executor::{Executor, InlineExecutor, Job, Task};
+pub use file_replacement::replace_file_with;
 pub use mutex::{lock, try_lock};
 pub use node::{
     DatagramJob, ExitReason, MAX_DATAGRAM_SIZE, Node, ReceivedDatagram, SocketIndex, Transmit, get_subscriber_prefix,

@@ -8,7 +8,7 @@ use std::sync::Mutex;
 use std::time::Duration;
 use std::{fs, thread};
 
-use blindlist_runtime::lock;
+use blindlist_runtime::{lock, replace_file_with};
 use ureq::http::{HeaderName, HeaderValue, StatusCode, Version, header};
 use ureq::tls::{RootCerts, TlsConfig};
 
@@ -109,17 +109,15 @@ impl Downloader {
         let is_chunked = coding.is_some_and(|value| value.as_bytes().eq_ignore_ascii_case(b"chunked"));
         let is_whole = is_chunked || body.content_length().is_some();
         fs::create_dir_all(&self.directory)?;
-        let mut file = tempfile::NamedTempFile::new_in(&self.directory)?;
-        if io::copy(&mut body.into_reader().take(settings.max_bytes.saturating_add(1)), &mut file)? > settings.max_bytes
-        {
-            return Err(format!("the response exceeds max_download_bytes, which is {}", settings.max_bytes).into());
-        }
         let last_modified = parts.headers.get(header::LAST_MODIFIED);
-        if let Some(time) = last_modified.and_then(|value| httpdate::parse_http_date(value.to_str().ok()?).ok()) {
-            file.as_file().set_modified(time)?;
-        }
-        file.as_file().sync_all()?;
-        file.persist(path)?;
+        replace_file_with(path, |path| {
+            let (mut file, max_bytes) = (fs::File::create_new(path)?, settings.max_bytes);
+            if io::copy(&mut body.into_reader().take(max_bytes.saturating_add(1)), &mut file)? > max_bytes {
+                return Err(io::Error::other(format!("the response exceeds max_download_bytes, which is {max_bytes}")));
+            }
+            let time = last_modified.and_then(|value| httpdate::parse_http_date(value.to_str().ok()?).ok());
+            time.map_or(Ok(()), |time| file.set_modified(time)).map(|()| file)
+        })?;
         let conditions =
             [(header::IF_NONE_MATCH, parts.headers.get(header::ETAG)), (header::IF_MODIFIED_SINCE, last_modified)];
         state.conditions = conditions.into_iter().filter_map(|(name, value)| Some((name, value?.clone()))).collect();

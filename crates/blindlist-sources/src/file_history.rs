@@ -11,7 +11,7 @@ use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use blindlist_feed::DEFAULT_MAX_FILE_BYTES;
-use blindlist_runtime::lock;
+use blindlist_runtime::{lock, replace_file_with};
 use serde::{Deserialize, Serialize};
 
 use crate::feed_files::{DirectoryListing, FeedFile, FileIdentity, METADATA_TIMEOUT, READ_TIMEOUT};
@@ -89,8 +89,7 @@ impl FileHistory {
         if names != saved_names {
             let bytes = postcard::to_stdvec(&(FORMAT_VERSION, &names)).expect("a Vec has no size limit");
             let result = access.run_operation(&self.path, METADATA_TIMEOUT, move |path, _| {
-                let temporary_path = path.with_extension("tmp");
-                fs::write(&temporary_path, bytes).and_then(|()| fs::rename(temporary_path, path))
+                replace_file_with(path, |path| fs::write(path, bytes).and_then(|()| File::open(path))).map(drop)
             });
             let result = result.flatten();
             let has_failed_before = self.has_write_failed.swap(result.is_err(), Ordering::Relaxed);

@@ -165,9 +165,13 @@ impl FileStore {
 
     fn replace_file_with(&self, name: &str, write: impl FnOnce(&mut File) -> io::Result<()>) -> io::Result<File> {
         self.prepare_write()?;
-        let mut file = tempfile::NamedTempFile::new_in(&self.path)?;
-        write(file.as_file_mut()).and_then(|()| file.as_file().sync_all())?;
-        Ok(file.persist(self.path.join(name))?)
+        let mut options = File::options();
+        #[cfg(unix)]
+        std::os::unix::fs::OpenOptionsExt::mode(&mut options, 0o600);
+        blindlist_runtime::replace_file_with(&self.path.join(name), |path| {
+            let mut file = options.read(true).write(true).create_new(true).open(path)?;
+            write(&mut file).map(|()| file)
+        })
     }
 
     fn write_log(&self, log: Option<OpenLog>, filter: &VersionedFilter) -> io::Result<OpenLog> {

@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 
 use super::DeploymentDirectory;
 use crate::config::NodeFile;
-use crate::durable_file::{link_file, replace_file_with};
+use crate::durable_file::{link_file, write_file_with};
 
 /// Other users must not read the allowlist and the feeds' state.
 const SEED_FILE_MODE: u32 = 0o640;
@@ -88,7 +88,9 @@ impl DeploymentDirectory {
             if outcome == SeedOutcome::Stored && !has_table {
                 match previous_path.replace(path.clone()) {
                     Some(source) => link_file(&source, &path),
-                    None => replace_file_with(&path, |path| receive_file(&mut seed, size, path)),
+                    None => write_file_with(&path, |path| {
+                        receive_file(&mut seed, size, path).and_then(|()| std::fs::File::open(path))
+                    }),
                 }?;
                 certificate.map_or(Ok(()), |certificate| write_next_history(&disk, &certificate))?;
             }
