@@ -54,6 +54,11 @@ pub struct Health {
 }
 
 impl Health {
+    /// Returns the health with the cause of the first of `requirements` that is false.
+    pub fn from_requirements(version: Option<u64>, requirements: &[(bool, NotReadyCause)]) -> Self {
+        Self::new(version, requirements.iter().find_map(|&(is_met, cause)| (!is_met).then_some(cause)))
+    }
+
     /// Returns the health of a server, which is ready unless it has a `cause`.
     pub fn new(version: Option<u64>, cause: Option<NotReadyCause>) -> Self {
         Self { is_ready: cause.is_none(), version, cause }

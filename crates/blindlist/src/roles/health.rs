@@ -12,11 +12,6 @@ use blindlist_server::KeyStatus;
 const MAX_SNAPSHOT_AGE: Duration = Duration::from_secs(5);
 const LOG_POLL_INTERVAL: Duration = Duration::from_secs(1);
 
-/// Returns the health with the cause of the first of `requirements` that is false.
-pub(super) fn check_requirements(version: Option<u64>, requirements: &[(bool, NotReadyCause)]) -> Health {
-    Health::new(version, requirements.iter().find_map(|&(is_met, cause)| (!is_met).then_some(cause)))
-}
-
 /// The requirements that all roles share.
 pub(super) struct ProcessMonitor {
     pub config_path: PathBuf,

@@ -7,9 +7,8 @@ mod health;
 mod metrics;
 mod operator;
 mod publisher;
-mod publisher_requests;
+mod publisher_socket;
 mod run_marker;
-mod submitter;
 
 use std::path::PathBuf;
 use std::sync::{Arc, Mutex};

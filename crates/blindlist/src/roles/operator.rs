@@ -16,7 +16,6 @@ use blindlist_runtime::{
 use blindlist_scan::Scanner;
 use blindlist_server::{Frontend, FrontendReport, KeyStatus, Store, StoreStatus, Worker, WorkerOptions, WorkerReport};
 
-use super::health::check_requirements;
 use super::{ManagedNode, NodeArguments, NodeProcess};
 use crate::capacity::report_scan_shortfall;
 use crate::machine::select_backend;
@@ -76,7 +75,7 @@ impl ManagedNode for Worker {
             (status.is_caught_up, NotReadyCause::CatchingUp),
             (!status.is_disk_stalled, NotReadyCause::DiskStalled),
         ];
-        check_requirements(version, &requirements)
+        Health::from_requirements(version, &requirements)
     }
 
     fn get_key_status(&self) -> KeyStatus {
@@ -132,7 +131,7 @@ impl ManagedNode for StreamNode<Frontend> {
             (version.is_some(), NotReadyCause::NoFreshVersion),
             (status.has_answering_workers, NotReadyCause::WorkersNotAnswering),
         ];
-        check_requirements(version, &requirements)
+        Health::from_requirements(version, &requirements)
     }
 
     fn get_key_status(&self) -> KeyStatus {
@@ -164,7 +163,7 @@ impl ManagedNode for Store {
             (status.is_caught_up && !lacks_restored_version, NotReadyCause::CatchingUp),
             (status.is_vouching || status.saved_version.is_none(), NotReadyCause::NotVouching),
         ];
-        check_requirements(status.saved_version, &requirements)
+        Health::from_requirements(status.saved_version, &requirements)
     }
 
     fn get_key_status(&self) -> KeyStatus {

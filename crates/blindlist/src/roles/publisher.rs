@@ -6,28 +6,23 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use blindlist_api::management::{Health, NotReadyCause};
+use blindlist_api::management::Health;
 use blindlist_deploy::config::NodeFile;
 use blindlist_deploy::durable_file::{PUBLIC_MODE, replace_file};
 use blindlist_deploy::reports::RoleReport;
 use blindlist_feed::{ImportMode, ImportOptions};
 use blindlist_protocol::{FileId, NodeConfig, NodeSecret, Role};
+use blindlist_publisher::{RequestHandler, Submitter, get_publisher_health};
 use blindlist_runtime::{
     Executor, FileDisk, Job, Now, OsRandom, Priority, Random, ThreadExecutor, lock, lower_thread_priority, read_clock,
 };
 use blindlist_server::{KeyStatus, Publisher, PublisherStatus};
+use blindlist_service::spawn_thread;
 use blindlist_sources::{FeedDirectory, FeedWatcher, ListEditor, list_exempt_hashes};
 
-use super::health::check_requirements;
-use super::publisher_requests::RequestHandler;
-use super::submitter::Submitter;
+use super::publisher_socket::serve_requests;
 use super::{ManagedNode, NodeArguments, NodeProcess};
 use crate::import::{DEBOUNCE_INTERVAL, load_popular_sites};
-use blindlist_service::{UploadLimit, serve_local_api, spawn_thread};
-
-const MAX_CONNECTIONS: usize = 64;
-/// Each large request may hold a whole list in memory.
-const MAX_UPLOADS: usize = 4;
 
 /// Runs each job under a lock of `directory`, which several publishers may share.
 struct FilterExecutor {
@@ -74,7 +69,10 @@ pub fn run_publisher(arguments: NodeArguments) -> Result<()> {
         publisher = publisher.with_popular_sites(sites);
     }
 
-    let (submitter, mut exchange_requests) = Submitter::new(process.loaded.file.clone());
+    let node_file = process.loaded.file.clone();
+    let remove_marker =
+        move || node_file.remove_new_list_marker().inspect_err(|error| tracing::warn!("{error}")).is_ok();
+    let (submitter, mut exchange_requests) = Submitter::new(remove_marker);
     let submitter = Arc::new(submitter);
     let marker_submitter = Arc::clone(&submitter);
     spawn_thread("new-list", move || marker_submitter.wait_for_first_version())?;
@@ -106,16 +104,8 @@ pub fn run_publisher(arguments: NodeArguments) -> Result<()> {
         lower_thread_priority();
         polled_watcher.watch_directory(interval);
     })?;
-    let uploads = UploadLimit::new(MAX_UPLOADS);
-    let handler = RequestHandler {
-        uploads,
-        submitter,
-        editor,
-        watcher: Arc::clone(&watcher),
-        has_feed_directory,
-        trust: publisher.trust().clone(),
-    };
-    serve_local_api(&section.api_socket, MAX_CONNECTIONS, move |connection| handler.serve_connection(connection))?;
+    let handler = RequestHandler { submitter, editor, watcher: Arc::clone(&watcher), has_feed_directory };
+    serve_requests(&section.api_socket, handler, publisher.trust().clone())?;
     process.run(publisher, between_steps, move |status| RoleReport::Publisher { status, sources: watcher.get_report() })
 }
 
@@ -138,13 +128,7 @@ impl ManagedNode for Publisher {
     }
 
     fn get_health(status: &PublisherStatus) -> Health {
-        let requirements = [
-            (!status.is_disk_stalled, NotReadyCause::DiskStalled),
-            (status.is_leader || status.is_following, NotReadyCause::NotLeader),
-            (status.saved_version.is_some() && (status.is_leader || !status.is_lagging), NotReadyCause::CatchingUp),
-            (!status.is_filter_directory_unusable, NotReadyCause::FilterDirectoryUnusable),
-        ];
-        check_requirements(status.saved_version, &requirements)
+        get_publisher_health(status)
     }
 
     fn get_key_status(&self) -> KeyStatus {

@@ -1,13 +1,11 @@
 //! The hand-over of requests from the publisher's API and feed threads to its link thread.
 
 use std::mem;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, OnceLock, mpsc};
 use std::time::{Duration, UNIX_EPOCH};
 
 use blindlist_api::publisher_api::TableSize;
-
-use blindlist_deploy::config::NodeFile;
 use blindlist_runtime::lock;
 use blindlist_server::{Edit, PublishError, Publisher, Request, RequestMode};
 use blindlist_sources::{Failure, Planner, Query, Update, VersionWriter};
@@ -32,13 +30,14 @@ fn convert_error(error: PublishError) -> Failure {
 }
 
 /// Passes requests to the link thread.
-#[derive(Default)]
-pub(super) struct Submitter {
+pub struct Submitter {
     /// The link thread only tries this lock.
     queue: Arc<Mutex<Vec<Submission>>>,
     /// Held during a dry run, so that dry runs never fill the publisher's queue.
     dry_run_lock: Mutex<()>,
-    node_file: NodeFile,
+    remove_marker: Box<dyn Fn() -> bool + Send + Sync>,
+    /// Keeps later versions from waiting for the disk of the marker.
+    is_marker_removed: AtomicBool,
     /// When the publisher drew its present epoch, in Unix nanoseconds, or 0 without one.
     term_start: Arc<AtomicU64>,
     has_version: Arc<OnceLock<()>>,
@@ -46,8 +45,12 @@ pub(super) struct Submitter {
 
 impl Submitter {
     /// Also returns the function that the link thread calls between its steps.
-    pub fn new(node_file: NodeFile) -> (Self, impl FnMut(&mut Publisher)) {
-        let submitter = Self { node_file, ..Self::default() };
+    ///
+    /// `remove_marker` removes what allows this publisher to start a new list, and returns whether it has succeeded.
+    pub fn new(remove_marker: impl Fn() -> bool + Send + Sync + 'static) -> (Self, impl FnMut(&mut Publisher)) {
+        let (queue, dry_run_lock, is_marker_removed, term_start, has_version) = Default::default();
+        let remove_marker = Box::new(remove_marker);
+        let submitter = Self { queue, dry_run_lock, remove_marker, is_marker_removed, term_start, has_version };
         let (queue, mut pending) = (Arc::clone(&submitter.queue), Vec::new());
         let (term_start, has_version) = (Arc::clone(&submitter.term_start), Arc::clone(&submitter.has_version));
         let mut epoch = None;
@@ -103,7 +106,9 @@ impl Submitter {
     }
 
     fn remove_new_list_marker(&self) {
-        self.node_file.remove_new_list_marker().unwrap_or_else(|error| tracing::warn!("{error}"));
+        if !self.is_marker_removed.load(Ordering::Relaxed) && (self.remove_marker)() {
+            self.is_marker_removed.store(true, Ordering::Relaxed);
+        }
     }
 
     fn push_submission(&self, submission: Submission) {

@@ -1,69 +1,50 @@
-//! The server of the publisher's local API.
+//! What each request of the publisher's local API does.
 
-use std::io::{self, BufReader};
-use std::os::unix::net::UnixStream;
 use std::sync::Arc;
-use std::time::Duration;
 
-use blindlist_api::local_socket::write_message;
 use blindlist_api::publisher_api::{
     AllowResult, Command, PublicationResult, PublishReport, Request, RequestHeader, Response, RollbackResult,
-    SourcesStatus, read_request,
+    SourcesStatus,
 };
-use blindlist_runtime::lower_thread_priority;
 use blindlist_server::RequestMode;
 use blindlist_sources::{
     Contents, EditContext, Failure, FeedWatcher, ListEditor, ManualMode, ManualOptions, RollbackTarget, SearchResult,
     SizeOverrides, SourceError, Sources, Update,
 };
 use blindlist_table::{Change, Geometry, Metadata};
-use rustix::event::{PollFd, PollFlags, Timespec};
 use serde_json::{Value, json};
 
-use blindlist_service::{LocalConnection, UploadLimit};
+use crate::Submitter;
 
-use super::submitter::Submitter;
-
-const READ_TIMEOUT: Duration = Duration::from_secs(60);
-
-pub(super) struct RequestHandler {
-    pub uploads: UploadLimit,
+/// Serves the requests of one publisher process.
+pub struct RequestHandler {
+    /// Writes its versions through `submitter`.
     pub editor: ListEditor,
+    /// The connection to the state machine.
     pub submitter: Arc<Submitter>,
+    /// Publishes through `editor`.
     pub watcher: Arc<FeedWatcher>,
+    /// Whether the publisher has a `feed_directory`.
     pub has_feed_directory: bool,
-    pub trust: blindlist_protocol::Trust,
 }
 
 impl RequestHandler {
-    pub fn serve_connection(&self, connection: &Arc<LocalConnection>) -> io::Result<()> {
-        let mut stream = &connection.socket;
-        lower_thread_priority();
-        stream.set_read_timeout(Some(READ_TIMEOUT))?;
-        let requester = Arc::downgrade(connection);
-        let is_current = Arc::new(move || requester.upgrade().is_some_and(|connection| !is_closed(&connection.socket)));
-        // An update may delete every record of the largest table, and add as many.
-        let max_change_count = 2 * self.trust.get_link_profiles().newest.get_max_geometry().max_records();
-        let request = read_request(&mut BufReader::new(self.uploads.create_reader(connection)), max_change_count);
-        let _guard = connection.begin_request();
-        let audit_note = request.as_ref().ok().and_then(|(_, note)| note.clone());
-        let context = EditContext { dry_run: false, is_current, audit_note };
-        let result = match request.map(|(request, _)| request) {
-            Ok(Request::Publish(header, changes, _, state)) if header.replace && header.rollback => {
+    /// Blocks until `request` has a result.
+    pub fn handle_request(&self, request: Request, context: EditContext) -> Response<Value> {
+        let result = match request {
+            Request::Publish(header, changes, _, state) if header.replace && header.rollback => {
                 self.restore_version(header, changes, state, context)
             }
-            Ok(Request::Publish(header, changes, expressions, _)) => {
+            Request::Publish(header, changes, expressions, _) => {
                 self.publish_changes(header, changes, expressions, context)
             }
-            Ok(Request::Command(command)) => self.run_command(command, context),
-            Err(error) => Err(Failure::Refused(format!("invalid request: {error}"))),
+            Request::Command(command) => self.run_command(command, context),
         };
-        let response = match result {
+        match result {
             Ok(value) => Response::Completed(value),
             Err(Failure::Refused(reason)) => Response::Refused(reason),
             Err(Failure::Unavailable(reason)) => Response::Unavailable(reason),
-        };
-        write_message(&mut stream, &response)
+        }
     }
 
     fn publish_changes(
@@ -176,10 +157,4 @@ impl RequestHandler {
 
 fn select_overrides(accept_size: bool, overrides: Option<SizeOverrides>) -> SizeOverrides {
     if accept_size { SizeOverrides::ALL } else { overrides.unwrap_or_default() }
-}
-
-fn is_closed(stream: &UnixStream) -> bool {
-    let mut descriptors = [PollFd::new(stream, PollFlags::empty())];
-    rustix::event::poll(&mut descriptors, Some(&Timespec::default())).is_ok()
-        && descriptors[0].revents().contains(PollFlags::HUP)
 }
