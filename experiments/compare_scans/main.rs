@@ -95,9 +95,10 @@ macro_rules! list_versions {
             let mut answers = vec![1; key_count * answer_size];
             let runs = keys.chunks(keys.len() / key_count * run_length).zip(answers.chunks_mut(run_length * answer_size));
             let mut runs = Vec::from_iter(runs.enumerate().map(|(index, (keys, answers))| {
-                KeyRun { prg: &prg, overlay: overlays.get(index), keys, answers: answers.chunks_mut(answer_size).collect() }
+                let answers = answers.chunks_mut(answer_size).collect();
+                KeyRun { slice: &slice, prg: &prg, overlay: overlays.get(index), keys, answers }
             }));
-            let seconds = measure_seconds(|| scanner.scan_runs(&slice, &mut runs));
+            let seconds = measure_seconds(|| scanner.scan_runs(&mut runs));
             (answers, seconds)
         })
     }) as fn(Geometry, [usize; 5]) -> Scan)),*]};

@@ -11,9 +11,7 @@ use rand_chacha::rand_core::{Rng, SeedableRng};
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
-use crate::{
-    Backend, Coding, DecodeError, Decoder, KeyRun, Overlay, Scanner, Slice, SliceSpec, encode_slice, encode_slice_patch,
-};
+use crate::{Backend, Coding, DecodeError, Decoder, KeyRun, Overlay, Scanner, Slice, encode_slice, encode_slice_patch};
 
 /// Bounds the memory of the keys and answers to about 1 GB.
 const MAX_BATCH_SIZE: usize = 1 << 16;
@@ -129,18 +127,17 @@ pub fn run_benchmark(
     let scanner = Scanner::new(thread_count, || {});
     let mut durations = Vec::new();
     while durations.is_empty() || durations.iter().sum::<Duration>() < options.min_duration {
-        let mut round_durations = [Duration::ZERO; 2];
-        for (index, StripeSlices { coding, slices, versions }) in stripes.iter().enumerate() {
-            let slot_count = (batch_size + index) / stripes.len();
-            let create_run =
-                |(index, version)| Run::new(*coding, version, (slot_count + index) / versions.len(), &mut random);
-            let mut runs: Vec<Run> = versions.iter().enumerate().map(create_run).collect();
-            for (operator, duration) in round_durations.iter_mut().enumerate() {
-                *duration += answer_keys(&scanner, slices, &mut runs, operator)?;
+        let mut runs = Vec::new();
+        for (stripe_index, stripe) in stripes.iter().enumerate() {
+            let slot_count = (batch_size + stripe_index) / stripes.len();
+            for (index, version) in stripe.versions.iter().enumerate() {
+                runs.push(Run::new(stripe, version, (slot_count + index) / stripe.versions.len(), &mut random));
             }
-            runs.iter().try_for_each(|run| run.verify_answers(*coding))?;
         }
-        durations.extend(round_durations);
+        for operator in 0..2 {
+            durations.push(answer_keys(&scanner, coding, &mut runs, operator)?);
+        }
+        runs.iter().try_for_each(Run::verify_answers)?;
     }
     durations.sort_unstable();
     let get_rate = |rank: usize| batch_size as f64 / durations[rank].as_secs_f64();
@@ -207,8 +204,9 @@ fn build_stripes(
     Ok(stripes)
 }
 
-/// The lookups of random rows that one version has in a batch.
+/// The lookups of random rows that one stripe and version have in a batch.
 struct Run<'a> {
+    stripe: &'a StripeSlices,
     version: &'a Version,
     prg: Prg,
     rows: Vec<[u32; SUBTABLE_COUNT]>,
@@ -221,7 +219,8 @@ struct Run<'a> {
 }
 
 impl<'a> Run<'a> {
-    fn new(coding: Coding, version: &'a Version, slot_count: usize, random: &mut ChaCha8Rng) -> Self {
+    fn new(stripe: &'a StripeSlices, version: &'a Version, slot_count: usize, random: &mut ChaCha8Rng) -> Self {
+        let coding = stripe.coding;
         let row_count = coding.geometry().row_count();
         let (prg, key_size) = (Prg::derive(&draw_bytes(random)), get_key_size(row_count));
         let rows: Vec<_> =
@@ -239,6 +238,7 @@ impl<'a> Run<'a> {
             std::hint::black_box(vec![vec![1; slot_count * coding.slice_answer_size()]; coding.shard_count()]);
         shard_answers.iter_mut().for_each(|answers| answers.fill(0));
         Self {
+            stripe,
             version,
             prg,
             rows,
@@ -248,25 +248,30 @@ impl<'a> Run<'a> {
         }
     }
 
-    fn get_key_run(&mut self, spec: SliceSpec, operator: usize) -> KeyRun<'_> {
+    fn get_key_run(&mut self, worker_index: usize, operator: usize) -> KeyRun<'_> {
+        let slice = &self.stripe.slices[worker_index];
+        let spec = slice.spec();
         KeyRun {
+            slice,
             prg: &self.prg,
-            overlay: self.version.overlays.get(spec.worker_index()),
+            overlay: self.version.overlays.get(worker_index),
             keys: &self.keys[spec.subtable()][operator],
             answers: self.shard_answers[spec.shard()].chunks_mut(spec.coding().slice_answer_size()).collect(),
         }
     }
 
     /// Checks the XOR of both operators' shares against the version's roots.
-    fn verify_answers(&self, coding: Coding) -> Result<(), blindlist_table::VerifyError> {
+    fn verify_answers(&self) -> Result<(), blindlist_table::VerifyError> {
+        let coding = self.stripe.coding;
         let rows = self.rows.iter().flat_map(|rows| (0..).zip(*rows));
         rows.zip(self.answers.chunks(coding.row_answer_size())).try_for_each(|((subtable, row), answer)| {
             verify_stripe_row(coding.geometry(), coding.stripe(), &self.version.roots, subtable, row, answer).map(drop)
         })
     }
 
-    /// Adds the share of the partition of `spec`, whose shards have all answered, to `self.answers`.
-    fn decode_partition(&mut self, spec: SliceSpec) -> Result<(), DecodeError> {
+    /// Adds the share of the partition of `worker_index`, whose shards have all answered, to `self.answers`.
+    fn decode_partition(&mut self, worker_index: usize) -> Result<(), DecodeError> {
+        let spec = self.stripe.slices[worker_index].spec();
         let (row_size, size) = (spec.coding().row_answer_size(), spec.coding().slice_answer_size());
         let mut decoder = Decoder::new(spec.coding());
         for (index, answer) in self.answers.chunks_mut(SUBTABLE_COUNT * row_size).enumerate() {
@@ -281,23 +286,17 @@ impl<'a> Run<'a> {
     }
 }
 
-/// Adds one operator's shares to the answers of `runs`, and returns the time that its scans took.
-fn answer_keys(
-    scanner: &Scanner,
-    slices: &[Slice],
-    runs: &mut [Run],
-    operator: usize,
-) -> Result<Duration, DecodeError> {
+/// Adds one operator's shares to the answers of `runs`, and returns the time that its scans took. As in a worker, each
+/// scan has one slice of every stripe.
+fn answer_keys(scanner: &Scanner, coding: Coding, runs: &mut [Run], operator: usize) -> Result<Duration, DecodeError> {
     let mut duration = Duration::ZERO;
-    for partition in slices.chunk_by(|first, second| first.spec().partition() == second.spec().partition()) {
+    for first_index in (0..coding.worker_count()).step_by(coding.shard_count()) {
         let start = Instant::now();
-        for slice in partition {
-            let mut key_runs: Vec<KeyRun> =
-                runs.iter_mut().map(|run| run.get_key_run(slice.spec(), operator)).collect();
-            scanner.scan_runs(slice, &mut key_runs);
+        for worker_index in first_index..first_index + coding.shard_count() {
+            scanner.scan_runs(&mut Vec::from_iter(runs.iter_mut().map(|run| run.get_key_run(worker_index, operator))));
         }
         duration += start.elapsed();
-        runs.iter_mut().try_for_each(|run| run.decode_partition(partition[0].spec()))?;
+        runs.iter_mut().try_for_each(|run| run.decode_partition(first_index))?;
     }
     Ok(duration)
 }

@@ -21,8 +21,10 @@ thread_local! {
     static SCRATCH: RefCell<Buffer> = RefCell::default();
 }
 
-/// The keys of one list version in a call of [`Scanner::scan_runs`].
+/// The keys of one slice and list version in a call of [`Scanner::scan_runs`].
 pub struct KeyRun<'a> {
+    /// The slice that answers the keys.
+    pub slice: &'a Slice,
     /// The AES keys of the version.
     pub prg: &'a Prg,
     /// The difference between the slice and the version, if there is one.
@@ -35,8 +37,9 @@ pub struct KeyRun<'a> {
 }
 
 impl KeyRun<'_> {
-    fn split_chunks(&mut self, slice: &Slice) -> impl Iterator<Item = KeyChunk<'_>> {
-        let (prg, overlay, keys, coding) = (self.prg, self.overlay, self.keys, slice.spec().coding());
+    fn split_chunks(&mut self) -> impl Iterator<Item = KeyChunk<'_>> {
+        let Self { slice, prg, overlay, keys, .. } = *self;
+        let coding = slice.spec().coding();
         let (key_size, answer_size) = (get_key_size(coding.geometry().row_count()), coding.slice_answer_size());
         assert_eq!(keys.len() % key_size, 0, "keys length is not a multiple of key_size={key_size}");
         assert_eq!(self.answers.len(), keys.len() / key_size, "expected one answer for each key");
@@ -84,41 +87,51 @@ impl Scanner {
     pub fn scan(&self, slice: &Slice, prg: &Prg, keys: &[u8], answers: &mut [u8]) {
         answers.fill(0);
         let answers = answers.chunks_mut(slice.spec().coding().slice_answer_size()).collect();
-        self.scan_runs(slice, &mut [KeyRun { prg, overlay: None, keys, answers }]);
+        self.scan_runs(&mut [KeyRun { slice, prg, overlay: None, keys, answers }]);
     }
 
-    /// Answers all `runs` in one pass over `slice`.
+    /// Answers all `runs`. Consecutive runs of one slice share their passes over it.
+    ///
+    /// One call for several slices is faster than a call for each: the threads spread over the slices, so fewer of them
+    /// set up and merge the answers of each block of keys.
     ///
     /// # Panics
     /// Unless each run holds a whole number of keys for the slice's geometry, has
     /// [`Coding::slice_answer_size`](crate::Coding::slice_answer_size) bytes of `answers` for each, and has no overlay
     /// for another backend or specification.
-    pub fn scan_runs(&self, slice: &Slice, runs: &mut [KeyRun<'_>]) {
-        self.scan_with_kernel(slice.backend().get_kernel().expect("Slice::load checked the backend"), slice, runs);
+    pub fn scan_runs(&self, runs: &mut [KeyRun<'_>]) {
+        self.scan_with_kernels(runs, |slice| slice.backend().get_kernel().expect("Slice::load checked the backend"));
     }
 
-    fn scan_with_kernel(&self, kernel: &dyn Kernel, slice: &Slice, runs: &mut [KeyRun<'_>]) {
-        let chunks: Vec<KeyChunk> = runs.iter_mut().flat_map(|run| run.split_chunks(slice)).collect();
-        if chunks.is_empty() {
+    fn scan_with_kernels(&self, runs: &mut [KeyRun<'_>], get_kernel: impl Fn(&Slice) -> &'static dyn Kernel) {
+        let slice_chunks: Vec<(&Slice, Vec<KeyChunk>)> = runs
+            .chunk_by_mut(|first, second| std::ptr::eq(first.slice, second.slice))
+            .map(|runs| (runs[0].slice, runs.iter_mut().flat_map(KeyRun::split_chunks).collect()))
+            .collect();
+        let (thread_count, mut blocks) = (self.thread_count(), Vec::new());
+        let chunk_count: usize = slice_chunks.iter().map(|(_, chunks)| chunks.len()).sum();
+        // The index in `blocks` of each chunk.
+        let mut block_indices = Vec::new();
+        for (slice, chunks) in slice_chunks.iter().filter(|(_, chunks)| !chunks.is_empty()) {
+            let (kernel, leaves) = (get_kernel(slice), slice.spec().leaves());
+            let block_length = choose_block_key_count(chunks.len() * CHUNK_KEY_COUNT, kernel, slice) / CHUNK_KEY_COUNT;
+            for chunks in chunks.chunks(block_length) {
+                let thread_leaf_count = leaves.len() / (thread_count * chunks.len()).div_ceil(chunk_count);
+                block_indices.extend(std::iter::repeat_n(blocks.len(), chunks.len()));
+                let queue = LeafQueue::new(leaves.clone(), thread_count);
+                blocks.push((kernel, KeyBlock { slice, chunks, thread_leaf_count }, queue));
+            }
+        }
+        if blocks.is_empty() {
             return;
         }
-        let thread_count = self.thread_count();
-        let block_length = choose_block_key_count(chunks.len() * CHUNK_KEY_COUNT, kernel, slice) / CHUNK_KEY_COUNT;
-        let thread_leaf_count =
-            slice.spec().leaves().len() / thread_count.div_ceil(chunks.len().div_ceil(block_length));
-        let blocks: Vec<(KeyBlock, LeafQueue)> = chunks
-            .chunks(block_length)
-            .map(|chunks| {
-                (KeyBlock { slice, chunks, thread_leaf_count }, LeafQueue::new(slice.spec().leaves(), thread_count))
-            })
-            .collect();
 
         // A thread starts on a block of its own, then takes leaves from the blocks that are unfinished. When it
         // returns, every remaining leaf belongs to a thread that is running, as `run_job` requires.
         let run_thread = |thread_index: usize| {
             let (earlier, later) =
-                blocks.split_at((2 * thread_index + 1) * chunks.len() / (2 * thread_count) / block_length);
-            for (block, queue) in later.iter().chain(earlier) {
+                blocks.split_at(block_indices[(2 * thread_index + 1) * chunk_count / (2 * thread_count)]);
+            for (kernel, block, queue) in later.iter().chain(earlier) {
                 if let Some(mut leaves) = queue.join(thread_index) {
                     SCRATCH.with_borrow_mut(|scratch| kernel.scan_block(block, &mut leaves, scratch));
                 }
@@ -167,8 +180,8 @@ mod tests {
             let [actual, expected] = [avx2 as &dyn Kernel, &Portable].map(|kernel| {
                 let mut answers = vec![0; 530 * coding.slice_answer_size()];
                 let parts = answers.chunks_mut(coding.slice_answer_size()).collect();
-                let run = KeyRun { prg: &prg, overlay: None, keys: &keys, answers: parts };
-                Scanner::new(1, || {}).scan_with_kernel(kernel, &slice, &mut [run]);
+                let run = KeyRun { slice: &slice, prg: &prg, overlay: None, keys: &keys, answers: parts };
+                Scanner::new(1, || {}).scan_with_kernels(&mut [run], |_| kernel);
                 answers
             });
             assert!(actual == expected, "data_shard_count={data_shard_count}");

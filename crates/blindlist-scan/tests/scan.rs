@@ -147,7 +147,7 @@ fn check_runs(seed: u64, spec: SliceSpec, runs: &[(usize, Vec<u32>)], thread_cou
     let scanner = Scanner::new(thread_count, || {});
     for backend in Backend::list_supported() {
         let slice = Slice::load(backend, spec, &encoded).unwrap();
-        let (mut expected, mut overlays) = (Vec::new(), Vec::new());
+        let (mut expected, mut overlays, mut patched_slices) = (Vec::new(), Vec::new(), Vec::new());
         for ((prg, keys), patches) in prgs.iter().zip(&keys).zip(&patches) {
             let mut patched_encoded = encoded.clone();
             patches.iter().for_each(|patch| patch_encoded_slice(&spec, &mut patched_encoded, patch).unwrap());
@@ -160,19 +160,24 @@ fn check_runs(seed: u64, spec: SliceSpec, runs: &[(usize, Vec<u32>)], thread_cou
             let row_pairs = old_rows.zip(new_rows).take(spec.get_index_range(0).len());
             assert_eq!(overlay.count_rows(), row_pairs.filter(|(old, new)| old != new).count());
             overlays.push((!patches.is_empty()).then_some(overlay));
+            patched_slices.push(patched);
         }
-        let mut answers: Vec<Vec<u8>> = expected.iter().map(|answers| vec![0xa5; answers.len()]).collect();
-        let mut key_runs: Vec<KeyRun> = (answers.iter_mut().enumerate())
-            .map(|(index, answers)| KeyRun {
-                prg: &prgs[index],
-                overlay: overlays[index].as_ref(),
-                keys: &keys[index],
-                answers: answers.chunks_mut(spec.coding().slice_answer_size()).collect(),
-            })
-            .collect();
-        scanner.scan_runs(&slice, &mut key_runs);
-        answers.iter_mut().flatten().for_each(|byte| *byte ^= 0xa5);
-        assert!(answers == expected, "backend={backend} runs={runs:?} {spec:?}");
+        // The runs from `shared_count` on have slices of their own instead of overlays.
+        for shared_count in [runs.len(), 1] {
+            let mut answers: Vec<Vec<u8>> = expected.iter().map(|answers| vec![0xa5; answers.len()]).collect();
+            let mut key_runs: Vec<KeyRun> = (answers.iter_mut().enumerate())
+                .map(|(index, answers)| KeyRun {
+                    slice: if index < shared_count { &slice } else { &patched_slices[index] },
+                    prg: &prgs[index],
+                    overlay: overlays[index].as_ref().filter(|_| index < shared_count),
+                    keys: &keys[index],
+                    answers: answers.chunks_mut(spec.coding().slice_answer_size()).collect(),
+                })
+                .collect();
+            scanner.scan_runs(&mut key_runs);
+            answers.iter_mut().flatten().for_each(|byte| *byte ^= 0xa5);
+            assert!(answers == expected, "backend={backend} runs={runs:?} shared_count={shared_count} {spec:?}");
+        }
     }
 }
 
@@ -337,7 +342,8 @@ fn two_strassen_levels_match_the_plain_product() {
                 keys.chunks(256 * key_size).flat_map(|keys| scan_keys(&scanner, &patched, &prg, keys)).collect();
             let mut actual = vec![0; expected.len()];
             let answers = actual.chunks_mut(spec.coding().slice_answer_size()).collect();
-            scanner.scan_runs(&slice, &mut [KeyRun { prg: &prg, overlay: Some(&overlay), keys: &keys, answers }]);
+            let run = KeyRun { slice: &slice, prg: &prg, overlay: Some(&overlay), keys: &keys, answers };
+            scanner.scan_runs(&mut [run]);
             assert!(actual == expected, "backend={backend} key_count={key_count} {spec:?}");
         }
     }

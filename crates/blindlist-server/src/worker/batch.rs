@@ -11,7 +11,7 @@ use blindlist_protocol::messages::batch::SlotAddress;
 use blindlist_runtime::Time;
 use blindlist_scan::{CHUNK_KEY_COUNT, Scanner, SliceSpec};
 
-use super::table::{KeyRun, VersionSlices, scan_slice};
+use super::table::{KeyRun, VersionSlices, scan_slices};
 
 /// Where an answer goes, and until when it is of use.
 #[derive(Clone, Copy)]
@@ -108,26 +108,20 @@ impl Batch {
         let (position, subtables) = (self.next_slice_index, &context.subtables);
         self.next_slice_index = (position + 1) % subtables.len();
         let key_index = subtables[position] - subtables[0];
-        // The versions of one table become adjacent, and so share a pass.
-        self.runs.sort_by_key(|run| (run.stripe_index, run.version.id));
-        for runs in self.runs.chunk_by_mut(|left, right| left.stripe_index == right.stripe_index) {
-            let slice_index = runs[0].stripe_index * subtables.len() + position;
-            let runs = runs.iter_mut().map(|VersionRun { version, queries, key_buffer, .. }| {
-                let spec = version.table.format.specs[slice_index];
-                let key_size = get_key_size(spec.coding().geometry().row_count());
-                let key_start = key_index * key_size;
-                key_buffer.clear();
-                queries
-                    .iter()
-                    .for_each(|(query, _)| key_buffer.extend_from_slice(&query.keys[key_start..][..key_size]));
-                let answers = queries
-                    .iter_mut()
-                    .map(|(query, _)| &mut query.answer.bytes[context.get_answer_range(query.format, spec)])
-                    .collect();
-                KeyRun { version, keys: key_buffer, answers }
-            });
-            scan_slice(&context.scanner, slice_index, runs.collect());
-        }
+        let runs = self.runs.iter_mut().map(|VersionRun { stripe_index, version, queries, key_buffer }| {
+            let slice_index = *stripe_index * subtables.len() + position;
+            let spec = version.table.format.specs[slice_index];
+            let key_size = get_key_size(spec.coding().geometry().row_count());
+            let key_start = key_index * key_size;
+            key_buffer.clear();
+            queries.iter().for_each(|(query, _)| key_buffer.extend_from_slice(&query.keys[key_start..][..key_size]));
+            let answers = queries
+                .iter_mut()
+                .map(|(query, _)| &mut query.answer.bytes[context.get_answer_range(query.format, spec)])
+                .collect();
+            KeyRun { version, slice_index, keys: key_buffer, answers }
+        });
+        scan_slices(&context.scanner, runs.collect());
         let mut answers = Vec::new();
         for run in &mut self.runs {
             run.queries.iter_mut().for_each(|(_, remaining_count)| *remaining_count -= 1);

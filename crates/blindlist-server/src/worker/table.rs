@@ -2,6 +2,7 @@
 //!
 //! The scan job only reads a [`Table`]. Everything else runs in jobs of one executor, so nothing races a rebase.
 
+use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, RwLock, RwLockReadGuard, Weak};
 
@@ -307,43 +308,42 @@ impl VersionSlices {
     }
 }
 
-/// Keys for one version, and for each the bytes into which its answer is XORed.
+/// Keys for one slice of one version, and for each the bytes into which its answer is XORed.
 pub(super) struct KeyRun<'a> {
     pub version: &'a VersionSlices,
+    pub slice_index: usize,
     pub keys: &'a [u8],
     pub answers: Vec<&'a mut [u8]>,
 }
 
-/// Answers the keys of all `runs` from the worker's slice at `slice_index`, in one pass for each table and copy.
-pub(super) fn scan_slice(scanner: &Scanner, slice_index: usize, runs: Vec<KeyRun<'_>>) {
-    let mut shared_runs = Vec::new();
-    for mut run in runs {
-        let copy = lock(&run.version.copies[slice_index]).clone();
-        match copy {
-            Some(copy) => scan_runs(scanner, &copy, std::slice::from_mut(&mut run), &[None]),
-            None => shared_runs.push(run),
-        }
-    }
-    for runs in shared_runs.chunk_by_mut(|left, right| left.version.has_table(&right.version.table)) {
-        let version = runs[0].version;
-        let slice = version.table.read_slice(slice_index);
-        let overlays: Vec<_> = runs.iter().map(|run| lock(&run.version.overlays[slice_index]).clone()).collect();
-        scan_runs(scanner, &slice, runs, &overlays);
+impl KeyRun<'_> {
+    /// Identifies the base's slice, and orders the locks of all scans.
+    fn get_lock_key(&self) -> (usize, *const Table) {
+        (self.slice_index, Arc::as_ptr(&self.version.table))
     }
 }
 
-fn scan_runs(scanner: &Scanner, slice: &Slice, runs: &mut [KeyRun<'_>], overlays: &[Option<Arc<Overlay>>]) {
-    let key_size = blindlist_dpf::get_key_size(slice.spec().coding().geometry().row_count());
-    let scan_runs = runs.iter_mut().zip(overlays).map(|(KeyRun { version, keys, answers }, overlay)| {
-        version.scanned_key_count.fetch_add((keys.len() / key_size) as u64, Ordering::Relaxed);
+/// Answers the keys of all `runs` in one scan. The versions of a table that have no copy share their passes.
+pub(super) fn scan_slices(scanner: &Scanner, runs: Vec<KeyRun<'_>>) {
+    let mut runs =
+        Vec::from_iter(runs.into_iter().map(|run| (lock(&run.version.copies[run.slice_index]).clone(), run)));
+    runs.sort_by_key(|(copy, run)| (copy.is_some(), run.get_lock_key()));
+    let (mut base_slices, mut overlays) = (BTreeMap::new(), Vec::new());
+    for (_, run) in runs.iter().take_while(|(copy, _)| copy.is_none()) {
+        base_slices.entry(run.get_lock_key()).or_insert_with(|| run.version.table.read_slice(run.slice_index));
+        overlays.push(lock(&run.version.overlays[run.slice_index]).clone());
+    }
+    let scan_runs = runs.iter_mut().enumerate().map(|(index, (copy, run))| {
+        run.version.scanned_key_count.fetch_add(run.answers.len() as u64, Ordering::Relaxed);
         blindlist_scan::KeyRun {
-            prg: &version.prg,
-            overlay: overlay.as_deref(),
-            keys,
-            answers: std::mem::take(answers),
+            slice: copy.as_deref().unwrap_or_else(|| &base_slices[&run.get_lock_key()]),
+            prg: &run.version.prg,
+            overlay: overlays.get(index).and_then(Option::as_deref),
+            keys: run.keys,
+            answers: std::mem::take(&mut run.answers),
         }
     });
-    scanner.scan_runs(slice, &mut scan_runs.collect::<Vec<_>>());
+    scanner.scan_runs(&mut Vec::from_iter(scan_runs));
 }
 
 #[cfg(test)]

@@ -155,10 +155,11 @@ fn every_version_stays_exact_while_another_thread_rebases_its_table() {
             let mut answers = vec![vec![0; 3 * coding.slice_answer_size()]; versions.len()];
             let runs = versions.iter().zip(&mut answers).map(|(version, answers)| KeyRun {
                 version,
+                slice_index,
                 keys: &keys,
                 answers: answers.chunks_mut(coding.slice_answer_size()).collect(),
             });
-            scan_slice(&scanner, slice_index, runs.collect());
+            scan_slices(&scanner, runs.collect());
             for ((version, slices), actual) in versions.iter().zip(&copies).zip(answers) {
                 let mut expected = vec![0; actual.len()];
                 scanner.scan(&slices[slice_index], &version.prg, &keys, &mut expected);
