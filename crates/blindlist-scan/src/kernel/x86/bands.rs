@@ -5,7 +5,7 @@
 use std::ops::Range;
 
 use super::multiply::Multiplication;
-use super::prefetch::Prefetch;
+use super::prefetch::prefetch_line;
 use super::sums::Sums;
 use super::{Simd, TILE_VECTOR_COUNT};
 use crate::layout::{GROUP_ROW_COUNT, LEAF_GROUP_COUNT, STRIPE_WIDTH, Segment, TOP_LEVEL, Word};
@@ -34,6 +34,10 @@ impl Source<'_> {
             Self::Overlay(band) => band.max_leaf_group_count,
         };
         MIN_PRODUCT_GROUP_COUNT + tile_leaf_count * leaf_group_count
+    }
+
+    fn has_rows(self, leaf: usize) -> bool {
+        !matches!(self, Self::Overlay(band) if band.get_rows(leaf).is_empty())
     }
 
     /// Returns the columns in an answer. Those of the last stripe that lie beyond them are zero.
@@ -105,6 +109,8 @@ fn read_group(leaf: &[Word], segment: &Segment, group: usize, column: usize) -> 
 /// The state of all band products of one block of keys.
 pub(super) struct BandProducts<'a, S: Simd> {
     products: Vec<BandProduct<'a, S>>,
+    /// How many `products`, from the first on, have rows in the current tile. With a small overlay most have none.
+    active_count: usize,
     /// Operand `8 * target + source` moves bit `source` of a selection byte to bit `target`, and clears the others.
     bit_moves: Vec<S::Operand>,
     /// Operand `target` puts the parity of a selection byte in bit `target`, and clears the others.
@@ -187,9 +193,34 @@ impl<'a, S: Simd> BandProducts<'a, S> {
             parities: simd.prepare_operands(&parities, &mut Vec::new()).to_vec(),
             products: list.sources.into_iter().map(create_product).collect(),
             bit_moves: simd.prepare_operands(&words, &mut Vec::new()).to_vec(),
+            active_count: 0,
             format,
             stripe_groups: Vec::new(),
             operand_buffer: Vec::new(),
+        }
+    }
+
+    /// Starts a tile. Every key vector then collects its `leaves` in this order.
+    pub fn start_tile(&mut self, leaves: &[usize]) {
+        self.active_count = 0;
+        for index in 0..self.products.len() {
+            if leaves.iter().any(|&leaf| self.products[index].source.has_rows(leaf)) {
+                self.products[index].leaves.extend(leaves);
+                self.products.swap(index, self.active_count);
+                self.active_count += 1;
+            }
+        }
+    }
+
+    /// Fetches the memory to which key vector `vector` appends its next bits.
+    #[inline(always)]
+    pub fn prefetch_selections(&self, vector: usize) {
+        for product in self.products[..self.active_count].iter().filter(|product| product.vectors.contains(&vector)) {
+            let index = vector - product.vectors.start;
+            let group = index * product.capacity + product.row_counts[index] / GROUP_ROW_COUNT;
+            for offset in 0..TOP_GROUP_COUNT {
+                prefetch_line(product.selections.as_ptr().wrapping_add((group + offset) * S::DIGIT_COUNT).cast());
+            }
         }
     }
 
@@ -204,7 +235,8 @@ impl<'a, S: Simd> BandProducts<'a, S> {
         folded: &[S::Vector],
     ) {
         let get_level = |level: u32| if level == 0 { selection } else { &folded[S::SELECTION_LENGTH >> level..] };
-        for product in self.products.iter_mut().filter(|product| product.vectors.contains(&vector)) {
+        for product in self.products[..self.active_count].iter_mut().filter(|product| product.vectors.contains(&vector))
+        {
             let band = match product.source {
                 Source::Overlay(band) if !band.has_ancestors => band,
                 source => {
@@ -233,9 +265,8 @@ impl<'a, S: Simd> BandProducts<'a, S> {
         }
     }
 
-    /// Ends a tile, after every key vector has collected its `leaves` in this order.
-    pub fn add_leaves(&mut self, simd: S, leaves: &[usize], sums: &mut Sums<S>) {
-        self.products.iter_mut().for_each(|product| product.leaves.extend(leaves));
+    /// Ends a tile.
+    pub fn finish_tile(&mut self, simd: S, sums: &mut Sums<S>) {
         self.multiply_bands(simd, MIN_PRODUCT_GROUP_COUNT * GROUP_ROW_COUNT, sums);
     }
 
@@ -311,13 +342,13 @@ impl<S: Simd> BandProduct<'_, S> {
         for (index, selection) in (first_vector - self.vectors.start..).zip(&mut selections) {
             *selection = &self.selections[index * stride..][..group_count * S::DIGIT_COUNT];
         }
-        // The sums of the next call follow these in the row product's columns, which most bands have.
+        // The sums of the next call.
+        if first_vector + 2 * VECTORS <= self.vectors.end {
+            for stripe in sums.get_stripes_mut::<VECTORS>(first_vector + VECTORS, column) {
+                stripe.iter().for_each(|sum| prefetch_line(std::ptr::from_ref(sum).cast()));
+            }
+        }
         let stripes = sums.get_stripes_mut::<VECTORS>(first_vector, column);
-        let prefetch = Prefetch::new_spread(
-            stripes[VECTORS - 1].as_ptr_range().end.cast(),
-            VECTORS * size_of_val(stripes[0]),
-            group_count,
-        );
-        Multiplication { selections, operands, sums: stripes }.compute_stripe::<STRIPE_WIDTH>(simd, prefetch);
+        Multiplication { selections, operands, sums: stripes }.compute_stripe::<STRIPE_WIDTH>(simd, None);
     }
 }

@@ -3,7 +3,7 @@
 use super::bands::{BandList, BandProducts};
 use super::expand::KeyVector;
 use super::plan::Plan;
-use super::prefetch::Prefetch;
+use super::prefetch::{Prefetch, Region};
 use super::rows::multiply_leaf;
 use super::strassen::StrassenProduct;
 use super::sums::Sums;
@@ -34,8 +34,9 @@ impl<S: Simd> Kernel for S {
                     }
                     for tile_leaves in tile_leaves.chunks(1 << tile_leaves.len().ilog2()) {
                         let words: Vec<&[Word]> = tile_leaves.iter().map(|&leaf| block.slice.get_leaf(leaf)).collect();
+                        scan.bands.start_tile(tile_leaves);
                         scan.expand_tile(tile_leaves, &words);
-                        scan.bands.add_leaves(*self, tile_leaves, &mut scan.sums);
+                        scan.bands.finish_tile(*self, &mut scan.sums);
                         scan.multiply_rows(&words);
                     }
                 }
@@ -59,7 +60,7 @@ struct BlockScan<'a, S: Simd> {
     plan: Plan,
     layout: &'a Layout,
     key_vectors: Vec<KeyVector<'a, S>>,
-    /// `[key vector][leaf][group][digit]`. Without a row product, all key vectors take turns in the first
+    /// `[key vector][leaf][group][digit]`. Unless [`Plan::keeps_selections`], all key vectors take turns in
     /// [`TILE_VECTOR_COUNT`] elements, which stay in the cache.
     selections: &'a mut [S::Vector],
     /// The selections of the Merkle levels, for the key vectors that are being expanded.
@@ -87,7 +88,7 @@ impl<'a, S: Simd> BlockScan<'a, S> {
         let stride = plan.tile_leaf_count * S::SELECTION_LENGTH;
         let lengths = [
             plan.vector_count * key_length,
-            stride * if plan.panel_count > 0 { plan.vector_count } else { TILE_VECTOR_COUNT },
+            stride * if plan.keeps_selections() { plan.vector_count } else { TILE_VECTOR_COUNT },
             TILE_VECTOR_COUNT * S::SELECTION_LENGTH,
             Sums::<S>::get_storage_length(plan, block.answer_size()),
             StrassenProduct::<S>::get_storage_length(plan),
@@ -127,8 +128,8 @@ impl<'a, S: Simd> BlockScan<'a, S> {
         let tail_end =
             if layout.is_wide() { layout.segments[TOP_LEVEL as usize].word_offset } else { layout.leaf_word_count };
         let tail_words = first_column * LEAF_GROUP_COUNT..tail_end;
-        let mut tails = Vec::new();
-        for (words, buffer) in words.iter().zip(&mut self.operand_buffers) {
+        let (mut tails, mut operand_buffers) = (Vec::new(), std::mem::take(&mut self.operand_buffers));
+        for (words, buffer) in words.iter().zip(&mut operand_buffers) {
             tails.push(Tail {
                 layout,
                 first_column,
@@ -139,40 +140,61 @@ impl<'a, S: Simd> BlockScan<'a, S> {
         let row_group_count = layout.segments[0].stored_width.div_ceil(STRIPE_WIDTH) * LEAF_GROUP_COUNT;
         let next_leaf = words[0].as_ptr_range().end.cast();
         let mut prefetch = Prefetch::new_spread(next_leaf, size_of_val(words[0]), pass_count * row_group_count);
-        for (pass, key_vectors) in self.key_vectors.chunks_mut(TILE_VECTOR_COUNT).enumerate() {
-            let first_vector = pass * TILE_VECTOR_COUNT;
-            let start = if first_column > 0 { first_vector * stride } else { 0 };
-            for (position, (&leaf, tail)) in leaves.iter().zip(&tails).enumerate() {
+        for pass in 0..pass_count {
+            let vectors = pass * TILE_VECTOR_COUNT..self.key_vectors.len().min((pass + 1) * TILE_VECTOR_COUNT);
+            let start = if plan.keeps_selections() { vectors.start * stride } else { 0 };
+            for (position, tail) in tails.iter().enumerate() {
                 if pass == 0 && (first_column > 0 || pass_count == 1) {
                     let address = words[position].as_ptr().wrapping_add(tail_words.start + STREAM_PREFETCH_DISTANCE);
                     prefetch = Prefetch::new_stream(address.cast());
                 } else if first_column > 0 && position == 0 {
-                    // The row product has evicted the keys from the L2 cache, so each pass prefetches those of the next.
-                    prefetch = Prefetch::new_stream(key_vectors[key_vectors.len() - 1].get_storage_end());
+                    // The memory that is written next: this pass's operands, or the next pass's selections.
+                    prefetch = Prefetch::new_stream(match &self.strassen {
+                        Some(strassen) if plan.level_count == 1 => strassen.get_pair_address(pass),
+                        _ => self.selections.as_ptr().wrapping_add(vectors.end * stride).cast(),
+                    });
                 }
-                let selections = &mut self.selections[start + position * S::SELECTION_LENGTH..];
-                for (index, (keys, folded)) in
-                    key_vectors.iter_mut().zip(self.folded.chunks_mut(S::SELECTION_LENGTH)).enumerate()
-                {
-                    let selection = &mut selections[index * stride..];
-                    // It has also evicted the sums of the Merkle levels.
-                    let [sums] = self.sums.get_tails_mut(first_vector + index);
-                    let prefetch =
-                        (first_column > 0 && position == 0).then(|| Prefetch::new_stream(sums.as_ptr().cast()));
-                    keys.expand_leaf(simd, leaf, selection, folded, prefetch);
-                    self.bands.collect_selection(simd, first_vector + index, leaf, selection, folded);
+                let start = start + position * S::SELECTION_LENGTH;
+                for (index, vector) in vectors.clone().enumerate() {
+                    let regions = self.list_evicted_regions(vector, leaves, position);
+                    let selection = &mut self.selections[start + index * stride..];
+                    let folded = &mut self.folded[index * S::SELECTION_LENGTH..];
+                    self.bands.prefetch_selections(vector);
+                    self.key_vectors[vector].expand_leaf(simd, leaves[position], selection, folded, regions);
+                    self.bands.collect_selection(simd, vector, leaves[position], selection, folded);
                 }
                 let (first_folded, second_folded) = self.folded.split_at(S::SELECTION_LENGTH);
-                let first = &selections[..S::SELECTION_LENGTH];
-                if key_vectors.len() == 2 {
-                    let (selections, folded) =
-                        ([first, &selections[stride..][..S::SELECTION_LENGTH]], [first_folded, second_folded]);
-                    tail.multiply(simd, selections, folded, self.sums.get_tails_mut(first_vector), &mut prefetch);
+                let first = &self.selections[start..][..S::SELECTION_LENGTH];
+                if vectors.len() == 2 {
+                    let (selections, folded) = (
+                        [first, &self.selections[start + stride..][..S::SELECTION_LENGTH]],
+                        [first_folded, second_folded],
+                    );
+                    tail.multiply(simd, selections, folded, self.sums.get_tails_mut(vectors.start), &mut prefetch);
                 } else {
-                    tail.multiply(simd, [first], [first_folded], self.sums.get_tails_mut(first_vector), &mut prefetch);
+                    tail.multiply(simd, [first], [first_folded], self.sums.get_tails_mut(vectors.start), &mut prefetch);
                 }
             }
+            if let Some(strassen) = self.strassen.as_mut().filter(|_| plan.level_count == 1) {
+                strassen.add_pair(simd, pass, self.selections, leaves.len());
+            }
         }
+        self.operand_buffers = operand_buffers;
+    }
+
+    /// Returns what the expansion of `vector` for `leaves[position]` prefetches, because the row product has evicted it
+    /// from the L2 cache: its sums of the Merkle levels, and the keys that follow it in the next pass.
+    #[inline(always)]
+    fn list_evicted_regions(&self, vector: usize, leaves: &[usize], position: usize) -> [Region; 2] {
+        let (mut regions, first_column) = ([(std::ptr::null(), 0); 2], self.plan.column_count());
+        if first_column > 0 && position == 0 {
+            regions[0] = self.sums.get_tail_region(vector, self.layout.segments[TOP_LEVEL as usize].answer_offset);
+        }
+        let next_keys = self.key_vectors.get(vector + TILE_VECTOR_COUNT);
+        if let Some(keys) = next_keys.filter(|_| first_column > 0 && position == leaves.len() - 1) {
+            regions[1] = keys.get_region(leaves[0]);
+        }
+        regions
     }
 
     #[inline(always)]

@@ -4,12 +4,9 @@ use std::arch::x86_64::*;
 
 use blindlist_dpf::{KeyView, LEAF_BLOCK_COUNT, Prg};
 
-use super::prefetch::{CACHE_LINE_SIZE, Prefetch};
+use super::prefetch::{CACHE_LINE_SIZE, Prefetch, Region};
 use super::{Blocks, Simd, build_array, get_block_index, transpose_bytes};
 use crate::kernel::get_path_steps;
-
-/// The vectors that an expansion can prefetch: the sums of five Merkle levels.
-const PREFETCH_VECTOR_COUNT: usize = 160;
 
 type RoundKeys = [__m128i; 11];
 
@@ -48,10 +45,10 @@ fn to_block(value: u128) -> __m128i {
 
 /// The keys of one vector, and their seeds on the path to the most recent leaf.
 pub(super) struct KeyVector<'a, S: Simd> {
-    /// From the root to the leaf.
-    path: &'a mut [Blocks<S>],
-    /// One correction word for each level, then the leaf correction.
-    corrections: &'a [Blocks<S>],
+    /// For each level from the root on, its seeds and its correction word, which for a leaf has several blocks. The
+    /// parts that every leaf needs are therefore at the end.
+    storage: &'a mut [Blocks<S>],
+    level_count: usize,
     leaf: Option<usize>,
     ciphers: Ciphers,
 }
@@ -64,24 +61,30 @@ impl<'a, S: Simd> KeyVector<'a, S> {
 
     /// Lanes beyond the end of `keys` evaluate whatever `storage` holds. No other lane's answer depends on them.
     pub fn new(simd: S, prg: &Prg, level_count: usize, keys: &[KeyView], storage: &'a mut [S::Vector]) -> Self {
-        let (path, corrections) = storage.as_chunks_mut().0.split_at_mut(level_count + 1);
+        let storage: &mut [Blocks<S>] = storage.as_chunks_mut().0;
         for (index, key) in keys.iter().enumerate() {
             let block_index = get_block_index::<S>(index);
-            S::as_blocks(&mut path[0])[block_index] = *key.root;
-            for (blocks, word) in corrections.iter_mut().zip(key.correction_words.iter().chain(key.leaf_correction)) {
+            S::as_blocks(&mut storage[0])[block_index] = *key.root;
+            for (level, word) in key.correction_words.iter().enumerate() {
+                S::as_blocks(&mut storage[2 * level + 1])[block_index] = *word;
+            }
+            for (blocks, word) in storage[2 * level_count + 1..].iter_mut().zip(key.leaf_correction) {
                 S::as_blocks(blocks)[block_index] = *word;
             }
         }
-        Self { path, corrections, leaf: None, ciphers: Ciphers::new(simd, prg) }
+        Self { storage, level_count, leaf: None, ciphers: Ciphers::new(simd, prg) }
     }
 
-    /// Returns the address that follows this vector's storage.
-    pub fn get_storage_end(&self) -> *const u8 {
-        self.corrections.as_ptr_range().end.cast()
+    /// Returns the part of the storage that the expansion of `leaf` uses.
+    #[inline(always)]
+    pub fn get_region(&self, leaf: usize) -> Region {
+        let first_level = self.level_count - get_path_steps(self.level_count, self.leaf, leaf).count();
+        let blocks = &self.storage[2 * first_level..];
+        (blocks.as_ptr().cast(), size_of_val(blocks))
     }
 
     /// Writes the selection of the rows of `leaf` to `selection`, and those of its Merkle levels to `folded`, where a
-    /// level of `n` vectors starts at index `n`. Meanwhile it fetches [`PREFETCH_VECTOR_COUNT`] vectors.
+    /// level of `n` vectors starts at index `n`. Meanwhile it fetches `regions`.
     #[inline(always)]
     pub fn expand_leaf(
         &mut self,
@@ -89,13 +92,13 @@ impl<'a, S: Simd> KeyVector<'a, S> {
         leaf: usize,
         selection: &mut [S::Vector],
         folded: &mut [S::Vector],
-        prefetch: Option<Prefetch>,
+        regions: [Region; 2],
     ) {
         simd.run(
             #[inline(always)]
             || {
                 self.descend_to_leaf(simd, leaf);
-                self.expand_seeds(simd, selection, folded, prefetch);
+                self.expand_seeds(simd, selection, folded, regions);
                 // The levels that are shorter than a block.
                 for length in [8, 4, 2].map(|group_count| group_count * S::DIGIT_COUNT) {
                     for index in length..2 * length {
@@ -108,7 +111,7 @@ impl<'a, S: Simd> KeyVector<'a, S> {
 
     #[inline(always)]
     fn descend_to_leaf(&mut self, simd: S, leaf: usize) {
-        let level_count = self.path.len() - 1;
+        let level_count = self.level_count;
         let high_half = simd.broadcast_block(to_block(u128::MAX << 64));
         let previous_leaf = self.leaf.replace(leaf);
         let mut steps = get_path_steps(level_count, previous_leaf, leaf);
@@ -116,13 +119,14 @@ impl<'a, S: Simd> KeyVector<'a, S> {
         if previous_leaf.is_some()
             && let Some((level, _)) = steps.next()
         {
-            self.path[level + 1] =
-                build_array!(16, |index| simd.xor(self.path[level][index], self.path[level + 1][index]));
+            let [seeds, _, children] = self.storage[2 * level..].first_chunk_mut().expect("the path has this level");
+            *children = build_array!(16, |index| simd.xor(seeds[index], children[index]));
         }
         for (level, is_right) in steps {
-            let [seeds, children] = self.path.get_disjoint_mut([level, level + 1]).expect("the path has this level");
+            let [seeds, corrections, children] =
+                self.storage[2 * level..].first_chunk_mut().expect("the path has this level");
             let side_mask = simd.broadcast_block(to_block(if is_right { u128::MAX } else { 0 }));
-            let (corrections, last_key) = (&self.corrections[level], simd.broadcast_block(self.ciphers.tree[10]));
+            let last_key = simd.broadcast_block(self.ciphers.tree[10]);
             let inputs =
                 build_array!(16, |index| simd.xor(simd.swap_halves(seeds[index]), simd.and(seeds[index], high_half)));
             encrypt_blocks(
@@ -141,24 +145,19 @@ impl<'a, S: Simd> KeyVector<'a, S> {
     }
 
     #[inline(always)]
-    fn expand_seeds(
-        &self,
-        simd: S,
-        selection: &mut [S::Vector],
-        folded: &mut [S::Vector],
-        mut prefetch: Option<Prefetch>,
-    ) {
-        let level_count = self.path.len() - 1;
-        let seeds = &self.path[level_count];
+    fn expand_seeds(&self, simd: S, selection: &mut [S::Vector], folded: &mut [S::Vector], regions: [Region; 2]) {
+        let level_count = self.level_count;
+        let seeds = &self.storage[2 * level_count];
         let masks = build_array!(16, |index| simd.get_control_mask(seeds[index]));
         // The last round's XOR also adds the seed and the correction.
         let last_key = simd.broadcast_block(self.ciphers.leaf[10]);
         let seeds = &build_array!(16, |index| simd.xor(seeds[index], last_key));
         let (selection, folded) = (&mut selection[..S::SELECTION_LENGTH], &mut folded[..S::SELECTION_LENGTH]);
-        for (block, corrections) in self.corrections[level_count..][..LEAF_BLOCK_COUNT].iter().enumerate() {
-            if let Some(prefetch) = &mut prefetch {
-                prefetch
-                    .fetch_lines(PREFETCH_VECTOR_COUNT / LEAF_BLOCK_COUNT * size_of::<S::Vector>() / CACHE_LINE_SIZE);
+        for (block, corrections) in self.storage[2 * level_count + 1..][..LEAF_BLOCK_COUNT].iter().enumerate() {
+            for (address, size) in regions {
+                let line_count = size.div_ceil(2 * LEAF_BLOCK_COUNT * CACHE_LINE_SIZE) * 2;
+                Prefetch::new_stream(address.wrapping_add(block * line_count * CACHE_LINE_SIZE))
+                    .fetch_lines(line_count);
             }
             let tweak = simd.xor(simd.broadcast_block(to_block(2 * block as u128)), last_key);
             // Otherwise the compiler hoists these 32 loads out of the loop, and spills the round keys to make room.

@@ -23,25 +23,25 @@ impl<S: Simd, const VECTORS: usize> Multiplication<'_, S, VECTORS> {
         macro_rules! dispatch_width {
             ($($width:literal)*) => {
                 match self.sums[0].len() {
-                    $($width => self.compute_stripe::<$width>(simd, prefetch),)*
+                    $($width => self.compute_stripe::<$width>(simd, Some(prefetch)),)*
                     width => unreachable!("stripe has {width} columns"),
                 }
             };
         }
         // The usual width avoids the indirect jump.
         if self.sums[0].len() == STRIPE_WIDTH {
-            return self.compute_stripe::<STRIPE_WIDTH>(simd, prefetch);
+            return self.compute_stripe::<STRIPE_WIDTH>(simd, Some(prefetch));
         }
         dispatch_width!(1 2 3 4 5 6 7)
     }
 
     /// Multiplies a stripe of `WIDTH` columns.
     #[inline(always)]
-    pub fn compute_stripe<const WIDTH: usize>(mut self, simd: S, prefetch: Prefetch) {
+    pub fn compute_stripe<const WIDTH: usize>(mut self, simd: S, prefetch: Option<Prefetch>) {
         if WIDTH <= S::TILE_WIDTH {
-            self.compute_columns::<WIDTH, 0, WIDTH>(simd, Some(prefetch));
+            self.compute_columns::<WIDTH, 0, WIDTH>(simd, prefetch);
         } else {
-            self.compute_columns::<WIDTH, 0, HALF_WIDTH>(simd, Some(prefetch));
+            self.compute_columns::<WIDTH, 0, HALF_WIDTH>(simd, prefetch);
             self.compute_columns::<WIDTH, HALF_WIDTH, WIDTH>(simd, None);
         }
     }

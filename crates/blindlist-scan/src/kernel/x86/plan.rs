@@ -61,6 +61,13 @@ impl Plan {
         }
     }
 
+    /// Returns whether the row product reads the selections of all key vectors. One level of Strassen's algorithm instead
+    /// takes each pair's right after their expansion.
+    #[inline(always)]
+    pub fn keeps_selections(&self) -> bool {
+        self.panel_count > 0 && self.level_count != 1
+    }
+
     /// Returns the number of parts into which Strassen's algorithm cuts the keys, the groups and the stripes.
     #[inline(always)]
     pub fn part_count(&self) -> usize {

@@ -53,9 +53,10 @@ fn multiply_tile<S: Simd>(
 ) {
     if let [first, second] = sums {
         let selections = selections.split_at(S::SELECTION_LENGTH).into();
-        Multiplication { selections, operands, sums: [first, second] }.compute_stripe::<STRIPE_WIDTH>(simd, prefetch);
+        Multiplication { selections, operands, sums: [first, second] }
+            .compute_stripe::<STRIPE_WIDTH>(simd, Some(prefetch));
     } else {
         Multiplication { selections: [selections], operands, sums: [&mut sums[0]] }
-            .compute_stripe::<STRIPE_WIDTH>(simd, prefetch);
+            .compute_stripe::<STRIPE_WIDTH>(simd, Some(prefetch));
     }
 }

@@ -85,7 +85,7 @@ impl<'a, S: Simd> StrassenProduct<'a, S> {
     }
 
     /// Accumulates the product of `selections`, which is `[key vector][leaf][group][digit]`, and `leaves`, whose number
-    /// is a power of two.
+    /// is a power of two. With one level, [`Self::add_pair`] has received the selections instead.
     #[inline(always)]
     pub fn add_tile(&mut self, simd: S, leaves: &[&[Word]], selections: &[S::Vector], buffer: &mut Vec<S::Operand>) {
         let (plan, products) = (self.plan, get_products(self.plan));
@@ -93,9 +93,20 @@ impl<'a, S: Simd> StrassenProduct<'a, S> {
         let terms: Vec<_> = products.iter().map(|product| TableTerms::new(plan, leaves, product.table_parts)).collect();
         terms[0].create_writer::<S>(0, self.tables[0]).write_groups(simd, group_count);
         for (index, product) in products.iter().enumerate() {
-            match *product.selection_parts {
-                [first, second] => self.write_selections(simd, selections, [first, second], group_count),
-                _ => self.write_selections(simd, selections, [product.selection_parts[0]], group_count),
+            for pair in (0..pair_count).filter(|_| plan.level_count > 1) {
+                let selections = &selections[pair * plan.part_count() * plan.tile_leaf_count * S::SELECTION_LENGTH..];
+                match *product.selection_parts {
+                    [first, second] => {
+                        self.write_selections::<2, true>(simd, pair, selections, [first, second], group_count)
+                    }
+                    _ => self.write_selections::<1, true>(
+                        simd,
+                        pair,
+                        selections,
+                        [product.selection_parts[0]],
+                        group_count,
+                    ),
+                }
             }
             let panel_sums = self.sums[index * plan.panel_count * pair_count..].chunks_mut(pair_count);
             for (next_panel, sums) in (1..=plan.panel_count).zip(panel_sums) {
@@ -120,42 +131,59 @@ impl<'a, S: Simd> StrassenProduct<'a, S> {
         }
     }
 
-    /// Forms the inner level's operands for the sum of `parts` of `selections`.
+    /// With one level, forms the operands of `pair` from the `selections` of its two key vectors for `leaf_count` leaves.
     #[inline(always)]
-    fn write_selections<const TERMS: usize>(
+    pub fn add_pair(&mut self, simd: S, pair: usize, selections: &[S::Vector], leaf_count: usize) {
+        let group_count = self.plan.get_part_group_count(leaf_count);
+        simd.run(
+            #[inline(always)]
+            || self.write_selections::<1, false>(simd, pair, selections, [(0, 0)], group_count),
+        );
+    }
+
+    /// Returns the address of the first operand of `pair`.
+    pub fn get_pair_address(&self, pair: usize) -> *const u8 {
+        self.selections
+            .as_ptr()
+            .wrapping_add(Panel::<S>::get_selection_index(pair, self.plan.part_vector_count(), 0))
+            .cast()
+    }
+
+    /// Forms the inner level's operands of `pair` for the sum of `parts` of `selections`, which start with that pair's.
+    #[inline(always)]
+    fn write_selections<const TERMS: usize, const HAS_PREFETCH: bool>(
         &mut self,
         simd: S,
+        pair: usize,
         selections: &[S::Vector],
         parts: [Part; TERMS],
         group_count: usize,
     ) {
         let (plan, length) = (self.plan, group_count * S::DIGIT_COUNT);
         let (pair_count, stride) = (plan.part_vector_count(), plan.tile_leaf_count * S::SELECTION_LENGTH);
-        for pair in 0..pair_count {
-            let mut terms = [[&[][..]; 4]; TERMS];
-            for (term, (keys, groups)) in terms.iter_mut().zip(parts) {
-                let start = (pair * plan.part_count() + 2 * keys) * stride + 2 * groups * length;
-                *term =
-                    build_array!(4, |index| &selections[start + index / 2 * stride + index % 2 * length..][..length]);
-            }
-            let ranges = build_array!(7, |product| {
-                let start = Panel::<S>::get_selection_index(pair, pair_count, product);
-                start..start + length
-            });
-            let mut targets = self.selections.get_disjoint_mut(ranges).expect("each operand has its own range");
-            for position in 0..length {
-                let mut quarters = [simd.zero(); 4];
-                let skipped =
-                    if position + PREFETCH_DISTANCE < length { 0 } else { plan.part_count() * stride - length };
-                for term in terms {
+        let mut terms = [[std::ptr::null::<S::Vector>(); 4]; TERMS];
+        for (term, (keys, groups)) in terms.iter_mut().zip(parts) {
+            let start = 2 * keys * stride + 2 * groups * length;
+            *term = build_array!(4, |index| selections[start + index / 2 * stride + index % 2 * length..][..length]
+                .as_ptr());
+        }
+        let first_index = Panel::<S>::get_selection_index(pair, pair_count, 0);
+        let target_stride = Panel::<S>::get_selection_index(0, pair_count, 1);
+        let targets = self.selections[first_index..][..(PRODUCT_COUNT - 1) * target_stride + length].as_mut_ptr();
+        for position in 0..length {
+            let mut quarters = [simd.zero(); 4];
+            let skipped = if position + PREFETCH_DISTANCE < length { 0 } else { plan.part_count() * stride - length };
+            for term in terms {
+                if HAS_PREFETCH {
                     let ahead = position + PREFETCH_DISTANCE + skipped;
-                    build_array!(4, |index| prefetch_line(term[index].as_ptr().wrapping_add(ahead).cast()));
-                    quarters = build_array!(4, |index| simd.xor(quarters[index], term[index][position]));
+                    build_array!(4, |index| prefetch_line(term[index].wrapping_add(ahead).cast()));
                 }
-                for (target, operand) in targets.iter_mut().zip(inner::sum_selections(simd, quarters)) {
-                    target[position] = operand;
-                }
+                // SAFETY: each term has `length` vectors.
+                quarters = build_array!(4, |index| simd.xor(quarters[index], unsafe { *term[index].add(position) }));
             }
+            let operands = inner::sum_selections(simd, quarters);
+            // SAFETY: `targets` has `length` vectors from the start of the last product on.
+            build_array!(7, |product| unsafe { *targets.add(product * target_stride + position) = operands[product] });
         }
     }
 

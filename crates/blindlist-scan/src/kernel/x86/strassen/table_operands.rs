@@ -12,8 +12,8 @@ use crate::kernel::x86::prefetch::prefetch_line;
 use crate::kernel::x86::{Simd, build_array};
 use crate::layout::{LEAF_GROUP_COUNT, STRIPE_WIDTH, Word};
 
-/// Groups between the one that is read and the one that is prefetched. With more, lines leave the L1 cache unread.
-const PREFETCH_DISTANCE: usize = 2;
+/// Groups between the one that is read and the one that is prefetched. Fewer do not cover the latency of busy memory.
+const PREFETCH_DISTANCE: usize = 8;
 
 /// One group of a stripe, which is a cache line.
 type Group = [Word; STRIPE_WIDTH];
