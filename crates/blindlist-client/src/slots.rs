@@ -171,6 +171,12 @@ impl SlotTracker {
         !self.requests.is_empty()
     }
 
+    /// Returns whether slots are in flight, and none of them has a lookup.
+    pub fn awaits_only_dummies(&self) -> bool {
+        let mut slots = self.requests.iter().flat_map(|request| request.slots.iter().flatten()).peekable();
+        slots.peek().is_some() && slots.all(|slot| slot.lookup.is_none())
+    }
+
     pub fn record_round_trip(&mut self, operator: Operator, time: Duration) {
         self.round_trip_times[operator.index()] = time;
     }

@@ -46,6 +46,24 @@ pub(super) fn get_first_time(send_times: SendTimes) -> Time {
 }
 
 impl ClientNode {
+    /// Returns whether the next timeout only sends slots whose keys are ready. A load generator runs it early.
+    pub fn is_sending_slots(&self) -> bool {
+        matches!(self.step, TickState::Sending { keys: Some(_), .. }) && self.has_one_request_in_flight()
+    }
+
+    /// Returns how many of the next datagrams a load generator may deliver together, without delaying any check.
+    ///
+    /// It depends on the lookups, so a user's client must not act on it.
+    pub fn count_deferrable_datagrams(&self) -> usize {
+        let frontend_count = 2 * usize::from(self.link_profile().frontends_per_client);
+        let can_defer = self.has_one_request_in_flight() && self.slots.awaits_only_dummies();
+        if can_defer { frontend_count * self.slots.layout.response_shape.datagram_count } else { 1 }
+    }
+
+    fn has_one_request_in_flight(&self) -> bool {
+        self.mode == Mode::Querying && self.link_profile().request_interval() >= self.link_profile().deadline()
+    }
+
     /// Decides everything about the request of `tick` other than the rows inside its keys.
     pub(super) fn begin_tick(&mut self, now: Time, tick: u64) {
         let link_profile = self.profile_trust.link_profile();

@@ -8,31 +8,31 @@ use blindlist_client::{Checker, FilterLoader, SystemFetcher, VerifiedFilterFile}
 use blindlist_protocol::MAX_LIVE_VERSIONS;
 use blindlist_runtime::{OsRandom, read_clock};
 
-use super::{Checkers, get_poll_interval};
+use super::{SessionHandles, get_poll_interval};
 use crate::clock::sleep_for;
 
 /// Downloads and verifies each version once for all sessions.
 pub(super) struct FilterInstaller {
     loader: FilterLoader,
-    checkers: Checkers,
+    handles: SessionHandles,
     /// The newest prefilters, by version number.
     filters: BTreeMap<u64, VerifiedFilterFile>,
 }
 
 impl FilterInstaller {
-    pub fn new(source: &str, checkers: Checkers) -> Self {
+    pub fn new(source: &str, handles: SessionHandles) -> Self {
         let loader = FilterLoader::new(vec![source.into()], Arc::new(SystemFetcher::default()), Box::new(OsRandom));
-        Self { loader, checkers, filters: BTreeMap::new() }
+        Self { loader, handles, filters: BTreeMap::new() }
     }
 
     pub fn run(mut self, stop: &AtomicBool) {
-        let checkers = self.checkers.clone();
-        let mut had_filter = vec![false; checkers.len()];
-        while sleep_for(get_poll_interval(checkers.len()), stop) {
+        let handles = self.handles.clone();
+        let mut had_filter = vec![false; handles.len()];
+        while sleep_for(get_poll_interval(handles.len()), stop) {
             let (now, mut has_fetched) = (read_clock(), false);
-            for (checker, had_filter) in checkers.iter().zip(&mut had_filter) {
-                let Some(checker) = checker.get() else { continue };
-                let status = checker.get_status(now);
+            for (handle, had_filter) in handles.iter().zip(&mut had_filter) {
+                let Some(handle) = handle.get() else { continue };
+                let (checker, status) = (&handle.checker, handle.get_status(now));
                 *had_filter |= status.filter_version.is_some();
                 if !status.needs_filter_file {
                     continue;

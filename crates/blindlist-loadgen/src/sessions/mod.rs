@@ -1,19 +1,20 @@
 //! Client sessions on a few link threads.
 
 mod filters;
+mod held_datagrams;
 mod link_thread;
 mod multiplexer;
 
 use std::io;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, Mutex, OnceLock};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
 use blindlist_client::{Checker, ClientConfig, ClientNode, ClientOptions, ClientStatus, VerifiedConfig};
 use blindlist_protocol::LinkProfile;
-use blindlist_runtime::{Driver, DriverCounters, InlineExecutor, OsRandom, Time, read_clock};
+use blindlist_runtime::{Driver, DriverCounters, InlineExecutor, Now, OsRandom, Time, lock, read_clock};
 
 use self::filters::FilterInstaller;
 use self::link_thread::{LinkThread, ThreadControl};
@@ -28,12 +29,31 @@ const BATCH_INTERVAL_DIVISOR: u32 = 1000;
 const MAX_BATCH_INTERVAL: Duration = Duration::from_millis(3);
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(5);
 
+/// What other threads have of a session.
+struct SessionHandle {
+    checker: Checker,
+    /// The status at the link thread's last visit, in a large pool. A pass over these copies reads memory in order.
+    status: Mutex<Option<ClientStatus>>,
+}
+
+impl SessionHandle {
+    fn publish_status(&self, now: Now) {
+        let status = self.checker.get_status(now);
+        *lock(&self.status) = Some(status);
+    }
+
+    fn get_status(&self, now: Now) -> ClientStatus {
+        let published = lock(&self.status).clone();
+        published.unwrap_or_else(|| self.checker.get_status(now))
+    }
+}
+
 /// Each element is set when its session starts.
-type Checkers = Arc<[OnceLock<Checker>]>;
+type SessionHandles = Arc<[OnceLock<SessionHandle>]>;
 
 /// Running sessions. Dropping the pool stops them.
 pub(crate) struct SessionPool {
-    checkers: Checkers,
+    handles: SessionHandles,
     /// For each session, whether it gets checks. It is set when the session is first ready, and stays set.
     active_flags: Vec<AtomicBool>,
     link_profile: LinkProfile,
@@ -57,10 +77,10 @@ impl SessionPool {
             filter_source.is_some() || link_profile.prefilter_bits.is_none(),
             "the deployment has a prefilter; give the location of its files with --filter-source",
         )?;
-        let checkers = (0..session_count).map(|_| OnceLock::new()).collect();
+        let handles = (0..session_count).map(|_| OnceLock::new()).collect();
         let active_flags = (0..session_count).map(|_| AtomicBool::new(false)).collect();
         let mut pool = Self {
-            checkers,
+            handles,
             active_flags,
             link_profile,
             counters: Vec::new(),
@@ -71,7 +91,7 @@ impl SessionPool {
             pool.start_link_thread(&verified_config, address, &client_options, options, thread_index)?;
         }
         if let Some(source) = filter_source {
-            let installer = FilterInstaller::new(&source, Arc::clone(&pool.checkers));
+            let installer = FilterInstaller::new(&source, Arc::clone(&pool.handles));
             let control = Arc::clone(&pool.control);
             pool.spawn_thread("filters".into(), move || {
                 installer.run(&control.stop);
@@ -99,15 +119,15 @@ impl SessionPool {
         let start_interval = Duration::from_secs(1) / options.admission_rate.get();
         let link_thread = LinkThread { driver, index, thread_count, start_interval, batch_interval };
         let (config, client_options) = (config.clone(), client_options.clone());
-        let (checkers, control) = (Arc::clone(&self.checkers), Arc::clone(&self.control));
+        let (handles, control) = (Arc::clone(&self.handles), Arc::clone(&self.control));
         self.spawn_thread(format!("link-{index}"), move || {
             let executor = Arc::new(InlineExecutor);
             link_thread.run(&control, |route, now| {
                 let options = ClientOptions { route: Some(route), ..client_options.clone() };
                 let (node, checker) =
                     ClientNode::from_verified(&config, options, executor.clone(), Box::new(OsRandom), now);
-                checkers[route as usize * thread_count + index].get_or_init(|| checker);
-                node
+                let handle = &handles[route as usize * thread_count + index];
+                (node, handle.get_or_init(|| SessionHandle { checker, status: Mutex::default() }))
             })
         })
     }
@@ -128,7 +148,7 @@ impl SessionPool {
     }
 
     pub fn len(&self) -> usize {
-        self.checkers.len()
+        self.handles.len()
     }
 
     pub fn link_profile(&self) -> &LinkProfile {
@@ -137,7 +157,8 @@ impl SessionPool {
 
     /// Returns the handle of a session that gets checks.
     pub fn get_active_checker(&self, session_index: usize) -> Option<&Checker> {
-        self.checkers[session_index].get().filter(|_| self.active_flags[session_index].load(Ordering::Relaxed))
+        let handle = self.handles[session_index].get()?;
+        self.active_flags[session_index].load(Ordering::Relaxed).then_some(&handle.checker)
     }
 
     pub fn count_active_sessions(&self) -> usize {
@@ -147,8 +168,8 @@ impl SessionPool {
     /// Returns the status of each session that has started, and activates those that are ready.
     pub fn poll_statuses(&self) -> impl Iterator<Item = ClientStatus> {
         let now = read_clock();
-        self.checkers.iter().zip(&self.active_flags).filter_map(move |(checker, is_active)| {
-            let status = checker.get()?.get_status(now);
+        self.handles.iter().zip(&self.active_flags).filter_map(move |(handle, is_active)| {
+            let status = handle.get()?.get_status(now);
             if self.is_ready(&status) {
                 is_active.store(true, Ordering::Relaxed);
             }
