@@ -14,6 +14,6 @@ threads deliver at the same instant can still be queued in either order.
 
 **Tests.** The simulator checks the order of the versions of all answers of each client process. Seed 401675 is a test, beside `match_of_a_newer_prefilter_waits_for_the_links`
 and `check_in_flight_restarts_after_an_answer_from_a_newer_version`, which depend on no schedule. All three failed with the fix disabled.
-`scenarios/checker/prefilter_ahead_of_slots.py` runs the real programs. `prefilter_of_another_manifest_proves_nothing` asserted the bug for a newer prefilter, and now expects the wait.
+`scenarios/check_queue/prefilter_ahead_of_slots.py` runs the real programs. `prefilter_of_another_manifest_proves_nothing` asserted the bug for a newer prefilter, and now expects the wait.
 
 **Cost.** In the scenario, with a tick of 8 s, the match was suspected at once and listed after 14.9 s. A restarted check takes one more slot for each lookup.

@@ -11,7 +11,7 @@ and the protection state asked only whether it was valid.
 (`AnsweredVersion`, see [bug 201](bug-201-prefilter-ahead-of-slots.md)). Its remaining validity is then 0. Neither the state nor the traffic depends on that check.
 
 **Tests.** `retired_prefilter_is_degraded_and_answers_only_until_the_slots_have` in the simulator and `older_prefilter_answers_nothing_after_an_answer_from_the_links` failed with
-the fix disabled. `scenarios/client/protected_with_retired_prefilter.py` runs the real programs.
+the fix disabled. `scenarios/prefilter/protected_with_retired_prefilter.py` runs the real programs.
 
 **Cost.** A real agent in `fleet`, with a tick of 3 s and no mirror during an update of 60,000 entries, refused this many of 100 unlisted URLs with four expressions:
 

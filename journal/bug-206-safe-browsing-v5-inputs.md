@@ -11,6 +11,6 @@ follows the previous response, so a pipelined long request still gets the 414.
 
 A related lead is fixed too: `file:////listed.test/x` had no host. Windows reads it as the name of a server, so it is now looked up as one. No browser on Windows was at hand to confirm that.
 
-**Tests.** Two cases in `extension/test/safe-browsing.test.js`, which fail with the previous release, and `scenarios/connectors/safe_browsing_v5_inputs.py`.
+**Tests.** Two cases in `extension/test/safe-browsing.test.js`, which fail with the previous release, and `scenarios/agent/safe_browsing_v5_inputs.py`.
 
 **Cost.** Each of the 64 connections can buffer 2 MiB of a request line, as it already could of a body.

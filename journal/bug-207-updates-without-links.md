@@ -15,7 +15,7 @@ was rejected, because a mirror could then leave one device at a version of its o
 **Open.** Across a reboot, or without a boot ID, no clock measures the step. A clock that is two hours ahead and a mirror that is two hours behind then give the client identical inputs,
 so no rule can accept one and reject the other. Such a client still advances in steps of 256 versions, but reports `outdated`.
 
-**Tests.** `scenarios/embed/frozen_mirror_hides_updates.py`, `scenarios/client/clock_ahead_stops_updates.py`, also with `--while-stopped`,
+**Tests.** `scenarios/prefilter/frozen_mirror_hides_updates.py`, `scenarios/prefilter/clock_ahead_stops_updates.py`, also with `--while-stopped`,
 `stored_clock_offset_counts_only_within_its_boot`, and the unit tests of `ClockSkew`, of which `known_issue_207_*` is expected to fail.
 
 **Cost.** An update without a new version reads the pointer of every source. The state directory has one more file, `clock.skew`, which earlier releases remove.

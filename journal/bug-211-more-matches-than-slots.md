@@ -14,7 +14,7 @@ Looking up all was rejected: 30 matches take 15 minutes, which outlasts a versio
 and a replaced version expires within ten minutes, so at most 20 records are fresh at once. An expired record cannot be carried to the next version, because the prefilter's delta
 shows neither a changed threat type nor another entry with the same prefix. Reporting prefilter matches as records would be an unverified answer.
 
-**Tests.** `prefilter_matches_beyond_the_capacity_are_looked_up_until_one_is_listed` failed with the fix disabled. `scenarios/embed/listed_url_refused_while_protected.py` runs the real client,
+**Tests.** `prefilter_matches_beyond_the_capacity_are_looked_up_until_one_is_listed` failed with the fix disabled. `scenarios/check_queue/listed_url_refused_while_protected.py` runs the real client,
 and `extension/test/safe-browsing.test.js` sends 20 listed URLs. The scenario `many_listed_urls_get_no_matches` is expected to fail.
 
 **Cost.** Such a result omits the least specific matches.

@@ -9,6 +9,6 @@
 **Fix.** An entry of `publish` is manual only if no feed has it, and the next `publish` decides that again. An entry of `publish --update` stays manual. A restored record yields to
 any later change of a feed's listing. Entries that an earlier release has pinned cannot be told from decisions, so they stay manual; a rollback or a delete with `allow --remove` frees them.
 
-**Tests.** `entry_model.rs`, `scenarios/publisher/publish_pins_feed_entries.py` and `scenarios/feeds/rollback_outlasts_new_report.py`.
+**Tests.** `entry_model.rs`, `scenarios/feeds/publish_pins_feed_entries.py` and `scenarios/feeds/rollback_outlasts_new_report.py`.
 
 **Cost.** `publish` no longer changes the type or detail of a feed's entry; `publish --update` does.

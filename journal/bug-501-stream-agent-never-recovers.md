@@ -12,7 +12,7 @@ unused streams. No request ever travelled on a stream again.
 **Fix.** A request that goes to blocked UDP before the first attempt to connect a stream starts no timeout, so every trial lasts until it has had a
 request on a stream. That also covers groups of one frontend and moves to another group. The frontend that a trial displaces keeps its stream.
 
-**Test.** `scenarios/checker/stream_agent_never_recovers.py`, with each of its three triggers. The simulator has no streams.
+**Test.** `scenarios/network/stream_agent_never_recovers.py`, with each of its three triggers. The simulator has no streams.
 
 **Cost.** While UDP is blocked or both operators are silent, a trial takes two ticks instead of one, and a client may hold a third, idle stream to
 that operator.

@@ -10,7 +10,7 @@
 earlier releases. The unit's state directory has mode 0751. Adding the web server to the group was rejected, since it would then read the list and the
 feed state too.
 
-**Test.** `scenarios/contracts/web_server_cannot_read_filters.py`, and `public_disk_lets_other_users_read_its_files_but_no_foreign_ones` for existing
+**Test.** `scenarios/prefilter/web_server_cannot_read_filters.py`, and `public_disk_lets_other_users_read_its_files_but_no_foreign_ones` for existing
 files.
 
 **Cost.** Other users can traverse a node's state directory. What the node creates there stays closed to them by the umask. Copies of the unit for

@@ -13,6 +13,6 @@ Adding the sequence number to the routing hash was rejected: during a rolling up
 would nearly double the scans.
 
 **Test.** `worker_whose_answers_arrive_late_is_left_out_until_they_are_on_time` (246 failed slots before, none now), and
-`scenarios/lookup/delayed_pool_worker.py`.
+`scenarios/lookups/delayed_pool_worker.py`.
 
 **Cost.** That worker's slots are lost for two rounds of probes and one reply timeout, about 7 s. Their lookups are repeated.

@@ -12,7 +12,7 @@ for `IPV6_V6ONLY`. The transport check hid the first with routes that named a so
 session keeps. Replies leave from that address. A table of peers in the driver was rejected: a flood would evict entries, and a spoofed datagram could
 change one. The UDP and TCP sockets clear `IPV6_V6ONLY`.
 
-**Test.** `scenarios/contracts/frontend_replies_from_other_address.py` in its three variants, and
+**Test.** `scenarios/network/frontend_replies_from_other_address.py` in its three variants, and
 `socket_that_is_bound_to_all_addresses_replies_from_the_address_of_each_request`. The transport check no longer adds those routes.
 
 **Cost.** One `sendmmsg` call covers only consecutive replies from the same local address. Not measured.

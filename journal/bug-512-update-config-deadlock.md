@@ -9,6 +9,6 @@
 **Fix.** The call only tells that connection's threads to stop. The change thread joins them outside the lock. Stopping the client joins the change
 thread, so no callback outlives the client.
 
-**Test.** `cancelling_a_move_does_not_wait_for_its_blocked_fetcher`, and `scenarios/embed/update_config_blocks.py`.
+**Test.** `cancelling_a_move_does_not_wait_for_its_blocked_fetcher`, and `scenarios/agent/update_config_blocks.py`.
 
 **Cost.** None.

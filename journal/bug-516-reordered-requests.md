@@ -13,6 +13,6 @@ For a minute after it has seen answers out of order, the client waits for the re
 waiting that long failed `lost_request_is_retried_before_its_deadline`.
 
 **Test.** `requests_that_their_successors_overtake_lose_no_slot` (22% lost before),
-`overtaken_request_is_accepted_once_and_only_after_a_conforming_successor`, and `scenarios/lookup/reordered_requests_are_dropped.py`.
+`overtaken_request_is_accepted_once_and_only_after_a_conforming_successor`, and `scenarios/network/reordered_requests_are_dropped.py`.
 
 **Cost.** On a path that reorders, the lookup of a slot that is really lost is repeated up to half a deadline later. Profile `fleet` is not affected.

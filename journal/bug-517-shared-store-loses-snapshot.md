@@ -11,6 +11,6 @@ further version.
 download no longer removes a partial file that another connection has locked.
 
 **Test.** `two_connections_of_one_store_keep_their_snapshots_until_neither_the_log_nor_they_need_them`, and
-`scenarios/embed/changed_source_loses_snapshot.py`.
+`scenarios/prefilter/changed_source_loses_snapshot.py`.
 
 **Cost.** During a move the directory holds the snapshots of both connections.

@@ -11,7 +11,7 @@ doubled up to an hour and never fell.
 **Fix.** The address is chosen again 10 s after a request that UDP has not answered, which also follows a changed address. The hold starts at two
 ticks (at least 10 s; 60 s at the real tick, as before), and falls by the time for which UDP works.
 
-**Test.** `scenarios/contracts/udp_endpoint_resolved_once.py`, `scenarios/history/streams_stay_open.py`, and
+**Test.** `scenarios/network/udp_endpoint_resolved_once.py`, `scenarios/network/streams_stay_open.py`, and
 `rare_failures_of_udp_do_not_delay_the_return_to_it`.
 
 **Cost.** A client without a route to a frontend's own address repeats the name lookup at most once per request and per 10 s while UDP is unanswered.

@@ -9,6 +9,6 @@
 **Fix.** With each version it verifies the newest snapshot, its chunk list and the deltas after it. Damage counts in `damaged_files`, and a new
 snapshot replaces the files.
 
-**Test.** `damaged_snapshot_chunk_list_or_delta_is_replaced_with_the_next_version`, and `scenarios/stores/damaged_prefilter_snapshot_stays.py`.
+**Test.** `damaged_snapshot_chunk_list_or_delta_is_replaced_with_the_next_version`, and `scenarios/prefilter/damaged_prefilter_snapshot_stays.py`.
 
 **Cost.** One read of the snapshot for each version, beside the write of the same size for clients of 0.2.0.

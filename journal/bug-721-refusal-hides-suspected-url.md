@@ -8,6 +8,6 @@
 
 **Fix.** Every URL is submitted, and the error names all that are listed or suspected.
 
-**Test.** `scenarios/embed/safe_browsing_refusal_hides_suspected_url.py`.
+**Test.** `scenarios/agent/safe_browsing_refusal_hides_suspected_url.py`.
 
 **Cost.** None was measured.

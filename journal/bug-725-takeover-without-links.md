@@ -8,6 +8,6 @@
 
 **Fix.** The takeover compares the prefilters' manifests, and updates a candidate that is behind every 30 s. With links it now uses the newer of the active connection's two versions.
 
-**Tests.** `scenarios/embed/takeover_without_links_reverts_prefilter.py`.
+**Tests.** `scenarios/prefilter/takeover_without_links_reverts_prefilter.py`.
 
 **Cost.** A move to a mirror that lags waits until that mirror has the client's version.

@@ -10,6 +10,6 @@ a snapshot that a full disk had left in memory.
 **Fix.** Saving a version copies a missing snapshot from the open file or from memory, and writes a missing log again. A failed copy is repeated after
 four minutes at the earliest.
 
-**Test.** `snapshot_that_was_deleted_or_kept_in_memory_is_stored_with_the_next_version`, and `scenarios/embed/cleared_state_directory_stays_empty.py`.
+**Test.** `snapshot_that_was_deleted_or_kept_in_memory_is_stored_with_the_next_version`, and `scenarios/prefilter/cleared_state_directory_stays_empty.py`.
 
 **Cost.** One write of the snapshot, which a full disk sees again at most every four minutes.

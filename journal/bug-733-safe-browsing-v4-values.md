@@ -8,6 +8,6 @@
 
 **Fix.** Enums are read by name or number, and `null` as the default. A URL is read as bytes, with U+FFFD for a lone surrogate, as in a browser. An unknown enum value is still an error.
 
-**Tests.** A case in `extension/test/safe-browsing.test.js`, which fails with the previous release, and `scenarios/embed/safe_browsing_v4_odd_values.py`.
+**Tests.** A case in `extension/test/safe-browsing.test.js`, which fails with the previous release, and `scenarios/agent/safe_browsing_v4_odd_values.py`.
 
 **Cost.** None was measured.

@@ -9,6 +9,6 @@
 **Fix.** If the pointer and its snapshot's manifest agree on another generation, the publisher writes nothing there, counts a disk error and is not
 ready. It does not exit: versions continue, and it recovers by itself once the directory is emptied. A merely damaged pointer is still replaced.
 
-**Test.** `publisher_changes_nothing_in_the_filter_directory_of_another_generation`, and `scenarios/operator/generations_share_filter_directory.sh`.
+**Test.** `publisher_changes_nothing_in_the_filter_directory_of_another_generation`, and `scenarios/operations/generations_share_filter_directory.sh`.
 
 **Cost.** The directory of a retired generation must be emptied before another uses it.

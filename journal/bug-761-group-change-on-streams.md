@@ -8,6 +8,6 @@
 
 **Fix.** That request withdraws the timeout, unless the operator is silent already.
 
-**Test.** `scenarios/lookup/drain_refuses_checks_on_streams.py`.
+**Test.** `scenarios/lookups/drain_refuses_checks_on_streams.py`.
 
 **Cost.** If the new group is unreachable, that is noticed one tick later.

@@ -8,6 +8,6 @@
 
 **Fix.** A restarted check keeps the four most specific lookups.
 
-**Tests.** `scenarios/lookup/many_matches_time_out.py`.
+**Tests.** `scenarios/check_queue/many_matches_time_out.py`.
 
 **Cost.** Such a result has at most four matches.

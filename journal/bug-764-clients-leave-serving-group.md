@@ -8,7 +8,7 @@
 
 **Fix.** A share always ends an outage, and only a group that lists no version at all counts as stale.
 
-**Test.** `scenarios/lookup/clients_leave_serving_group.py`, and `client_loses_no_slot_while_the_validity_of_its_version_runs_out`, which came with
+**Test.** `scenarios/lookups/clients_leave_serving_group.py`, and `client_loses_no_slot_while_the_validity_of_its_version_runs_out`, which came with
 the fix.
 
 **Cost.** The clients of a group that alone has lost its stores now move after their version has expired, and are refused for about six to ten ticks.

@@ -49,7 +49,7 @@ which a striped slot does not have. With a tick of at most 1 s, Safe Browsing st
 | `update_of_any_size_reaches_clients_within_five_minutes` | 850 additions use the lanes, not 900 | The lanes have the same bytes, and an addition has 2 more bits |
 | `peak_delta_fits_the_client_lane`, `moves_are_encoded_as_ranks_and_a_reseed_as_a_bitmap` | The same margins above the entropy of members with types | The same |
 | `truncated_extended_and_newer_encodings_are_rejected`, `build_rejects_invalid_prefix_bits` | Version 3 is the newer one; 62 bits are too many | Format 2 |
-| `scenarios/checker/history_rules.py`, "an early record" | It compares the expression and the type | The event has no detail |
+| `scenarios/history/history_rules.py`, "an early record" | It compares the expression and the type | The event has no detail |
 
 The fixtures of format 1 are unchanged.
 

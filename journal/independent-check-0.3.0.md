@@ -1,7 +1,7 @@
 # An independent check of 0.3.0
 
 The checker wrote none of the code. It took the promises below from the brief and the docs, recorded real agents and packets under faults, and compared each record with a
-model that imports no product code: [`history_check.py`](../scenarios/checker/history_check.py) and [`history_rules.py`](../scenarios/checker/history_rules.py).
+model that imports no product code: [`history_check.py`](../scenarios/history/history_check.py) and [`history_rules.py`](../scenarios/history/history_rules.py).
 
 ## Promises
 
@@ -32,7 +32,7 @@ made the checks overlap, which STR4 exempts.
 
 | Severity | Find | Cause | State |
 |---|---|---|---|
-| High | A worker's restart stopped publication with "disks were rolled back", although none was. | The worker rebased its files to a staged version, and reported the version of its files as saved. | Fixed: [scenario](../scenarios/stores/unsaved_worker_table_stops_publication.py) |
+| High | A worker's restart stopped publication with "disks were rolled back", although none was. | The worker rebased its files to a staged version, and reported the version of its files as saved. | Fixed: [scenario](../scenarios/restores/unsaved_worker_table_stops_publication.py) |
 | Medium | The exception `v.test/ok/` cleared `v.test/ok/a%3F/..%2F..%2Fz`, which a server that decodes the path reads as `/z`. | The canonical path ends at an encoded `?`, so neither reading left the directory. | Fixed: `exception_applies_only_if_it_matches_both_readings_of_the_path` |
 | Low | An exception in `publish --update` left a published entry of the same expression listed, with a warning that named another cause. | Only a replacement deleted that entry. | Fixed: `exception_of_an_update_replaces_a_published_entry_but_not_that_of_a_feed` |
 | Medium | The entry `v.test/kit/` does not list `v.test/x%3F/..%2Fkit/`, as at 384b76a. | The same end of the path, which is Safe Browsing's rule. The expressions now include that third reading. | Fixed |

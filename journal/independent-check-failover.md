@@ -1,7 +1,7 @@
 # An independent check of failover and link profiles
 
 The checker wrote none of the code under test. It extended [the earlier model](independent-check-0.3.0.md), which imports no product code, with three scenarios of
-[`history_check.py`](../scenarios/checker/history_check.py), and tried single cases on local clusters. All earlier rules on answers, durability and freshness still apply.
+[`history_check.py`](../scenarios/history/history_check.py), and tried single cases on local clusters. All earlier rules on answers, durability and freshness still apply.
 
 | Scenario | Faults | New rules |
 |---|---|---|
@@ -15,7 +15,7 @@ ELE1 and ELE2 found three of three faults that were planted in a clean record. T
 
 | Severity | Find | Cause | State |
 |---|---|---|---|
-| Medium | With old disks everywhere but on a standby, the stores recovered its versions, yet every check and publication was refused. | The old leader was in conflict with its prefilter directory, and a conflict stops downloads. | Fixed: [scenario](../scenarios/publisher/leader_recovers_versions_of_standby.py) |
+| Medium | With old disks everywhere but on a standby, the stores recovered its versions, yet every check and publication was refused. | The old leader was in conflict with its prefilter directory, and a conflict stops downloads. | Fixed: [scenario](../scenarios/restores/leader_recovers_versions_of_standby.py) |
 | Medium | A feed file that reaches all hosts after the leader's last poll is `outdated` after a takeover, and stays unlisted until it changes again. `allow` on a standby's host caused that. So would a restart, or one operator that drops the leader's datagrams. | A successor cannot tell that file from an old copy. | Fixed: [the order of a host's files](publisher-election.md#files-that-precede-a-term) |
 | Low | During a conflict, `publish` said only "the publisher has discarded the request". | The editor dropped the edits of a request that was refused before its planner ran. | Fixed: the same scenario |
 | Low | A node that was paused during `resize --dir` never adopted the profiles. A store then stayed ready at an old version. | Only running nodes got the signal. | Fixed: `node_that_is_paused_during_a_change_of_the_link_profile_follows_it_after_resuming` |

@@ -33,7 +33,7 @@ stripes, and a list could double only once. A second set of workers, or a new fi
 
 ## Measurements
 
-Zen 5, build profile `dev`, on loopback beside other load. `scenarios/lookup/profile_change_under_load.py`: 500 clients, 100 checks a second, a version every 15 s, one group, and the tick from 6 s to 5 s.
+Zen 5, build profile `dev`, on loopback beside other load. `scenarios/lookups/profile_change_under_load.py`: 500 clients, 100 checks a second, a version every 15 s, one group, and the tick from 6 s to 5 s.
 
 | Run | Slots on time | Refused or wrong | Wait for a listed URL, median and maximum |
 |---|---|---|---|

@@ -19,7 +19,8 @@ CARGO_TEST = ["cargo", "test", "--locked", "--workspace", "--no-fail-fast"]
 CLUSTER_TEST_DIRECTORY = REPOSITORY / "crates" / "blindlist" / "tests"
 # This keeps some idle time for the builds that other jobs wait for.
 BACKGROUND_RESERVED_SHARE = 1 / 4
-SCENARIO_LIBRARY_NAMES = {"common", "history_check", "history_rules"}
+# The directories of scenarios/ whose files are no jobs.
+SCENARIO_LIBRARY_NAMES = {"harness", "history"}
 
 
 def find_directives(path: Path, name: str) -> list[str]:
@@ -39,10 +40,10 @@ def create_script_job(path: Path, name: str, command: list[str], dependencies: l
 
 
 def list_scenario_jobs(is_control: bool) -> Iterator[Job]:
-    yield Job("prepare/scenarios", [".ci/scenarios/prepare"], CpuClass.SETUP)
-    python = [f"{TARGET_DIRECTORY}/tools/scenarios-python/bin/python", "-B", ".ci/scenarios/launch.py"]
-    for path in sorted((REPOSITORY / "scenarios").rglob("*")):
-        if path.suffix not in (".py", ".sh") or path.stem in SCENARIO_LIBRARY_NAMES:
+    yield Job("prepare/scenarios", [".ci/prepare-scenarios"], CpuClass.SETUP)
+    python = [f"{TARGET_DIRECTORY}/tools/scenarios-python/bin/python", "-B", "scenarios/run"]
+    for path in sorted((REPOSITORY / "scenarios").glob("*/*")):
+        if path.suffix not in (".py", ".sh") or path.parent.name in SCENARIO_LIBRARY_NAMES:
             continue
         for variant in ["", *find_directives(path, "variant")]:
             name = f"{path.relative_to(REPOSITORY)} {variant}".strip()

@@ -3,7 +3,7 @@
 import subprocess
 from pathlib import Path
 
-from catalog import CONFIG, SCENARIO_LIBRARY_NAMES
+from catalog import CONFIG
 from job import REPOSITORY, CpuClass, Job, matches_any
 
 
@@ -22,7 +22,7 @@ def list_patterns(paths: list[Path]) -> list[str]:
     patterns = {"lint", "clippy", "tests/crates"}
     for path in paths:
         if path.is_relative_to("scenarios"):
-            patterns.add(str(path.parent if path.stem in SCENARIO_LIBRARY_NAMES else path))
+            patterns.add("scenarios" if path.is_relative_to("scenarios/harness") else str(path))
         if path.is_relative_to(".ci/checks"):
             patterns.add(f"checks/{path.name}")
         patterns.update(job for job, sources in CONFIG["sources"].items() if matches_any(str(path), sources))

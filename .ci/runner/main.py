@@ -13,7 +13,7 @@ import catalog
 import changes
 from durations import DURATIONS_PATH, read_durations, write_durations
 from execution import Execution
-from job import REPOSITORY, CpuClass, Job, matches_any
+from job import CpuClass, Job, matches_any
 from processes import can_isolate
 
 
@@ -71,7 +71,6 @@ def create_log_directory() -> Path:
 
 
 def set_environment(is_isolated: bool) -> None:
-    os.environ.setdefault("BLINDLIST_SRC", str(REPOSITORY))
     os.environ.setdefault("BLINDLIST_BIN", str(catalog.TARGET_DIRECTORY / "debug"))
     if is_isolated:
         # That process ID does not exist in a job's PID namespace.

@@ -1,0 +1,1 @@
+"""A deployment that records its faults, versions, answers and packets for history/history_rules.py."""
