@@ -106,3 +106,17 @@ The new tests are in `crates/blindlist-sources/tests/sources`.
 | `entry_model.rs`, `operations.rs` (changed) | The models have the new rules, `feeds reset` works without feeds, and the first also checks the `overridden` counts | The same, and `file_model.rs` |
 | `unterminated_feed_stays_truncated.py`, `unterminated_window_cut_removes_entries.py` (changed) | A last line waits for the delay | They set `removal_delay`, or accept the first file |
 | `reset_without_feeds_removes_first_list.py` (changed) | `allow` no longer fails after a rollback | It reads the remedy from the fault |
+
+## Times of publishing
+
+Except in the third row, the times to save a version were measured without expressions in the state, which make its delta file about 1.1 to 1.2 times as large.
+
+| Operation, on an AMD EPYC | Three runs | Command |
+|---|---|---|
+| Import 16 million domains, 6 threads | 4.2 to 4.7 s; 5.0 GB of memory | The example `import` of `blindlist-feed` |
+| Save 300,000 additions to 15 million records in `fleet`, 32 vCPUs | 8.3 to 9.2 s; up to 20.4 s with the longest details | `experiments/publisher_latency.sh` |
+| Import and save 300,000 URLs with 500,000 records in `fleet`, with a 5 s tick on 8 vCPUs | 8.8 to 9.0 s as an update, 9.8 to 10.3 s as a feed; then `allow` 0.4 s | `experiments/import_time.sh` |
+| `search` and the planning of `allow HOST` at 16 million entries, dev profile on 4 busy vCPUs | 0.2 to 1.5 s | The example `measure_sources` of `blindlist-sources` |
+| `allow`, just after another version | 2.3 to 6.0 s | The same |
+| `allow` behind 300,000 additions to 500,000 records in `fleet`, on a busy machine | 6.8 to 14.0 s | `experiments/false_positive.py` |
+| From `allow` until 99% of 300 agents answer `not_listed`, also behind those | 33 to 90 s | The same |
