@@ -1,4 +1,4 @@
-//! The `blindlist` command line. `docs/commands.md` describes every command.
+//! The `blindlist` command line. `docs/commands.md` has its exit codes.
 
 #![forbid(unsafe_code)]
 
