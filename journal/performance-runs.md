@@ -110,3 +110,42 @@ The workers' logs showed the cause. Data shards held the version about a second 
 Frontends listed it 3 s after it became decodable, when it had exactly `k` holders, so each pause of one worker cost every slot. A version without a spare
 holder now waits for up to the transfer time of a slice. Two runs then refused no slot. A longer timeout for every version was rejected, because one
 worker that receives nothing would delay each removal of a false positive.
+
+## Later runs of profile `reference`
+
+1M records on 16 machines of 4 vCPUs per operator, and 7 or 8 machines for the 16 clients. Server datagrams had up to 9,000 bytes. The load was 20,000 distinct lookups/s,
+of 20,480 slots/s, and one worker was paused for 200 ms every second.
+
+```sh
+blindlist cluster generate --dir c --placement placement.toml --base-port 5000 --no-agent --profile reference --synthetic 1000000 --datagram-size 8972
+blindlist cluster start --dir c --host HOST        # on each server
+load="blindlist load --client-config c/public/client.toml --records 1000000 --duration-ms 60000 --changes-per-update 1000 --start-unix-ms $start"
+$load --clients 2 --urls distinct --rate 2500 --seed $host_number --record $host_number.record     # on each client machine
+$load --clients 0 --publisher-socket c/run/publisher-0.sock --update-interval-ms 10000 --record p.record   # beside the publisher
+blindlist merge-load *.record
+```
+
+| One run each | Lookups; refused | Slots on time | Wait at p50 and p99 |
+|---|---|---|---|
+| 180 s with eight updates of 1,000 changes | 3,600,000; 0 | 100% | 139 and 157 ms |
+| 115 s with two updates of 300,000 changes | 2,300,000; 0 | 100% | 140 and 175 ms |
+| The same, while one client machine stalled for up to 132 ms | 2,300,000; 0 | 100% | 140 and 558 ms; at most 178 on the other machines |
+| 16M records on machines of 8 vCPUs, clients at a round trip of 60 to 80 ms with 0.1% loss, 200 s with two such updates | 4,000,000; 0 | 99.99% | 219 and 313 ms |
+
+At 98% of the slots' rate, a client's queue takes seconds to drain after a missed tick.
+
+## A real list
+
+The active links and domains of [Phishing.Database](https://github.com/Phishing-Database/Phishing.Database) are 1,513,852 lines and
+1,360,367 records. Profile `small` on one machine:
+
+```sh
+blindlist cluster up --dir run --list phishing-links-ACTIVE.txt --list phishing-domains-ACTIVE.txt    # 18 s; the import takes 0.5 s
+blindlist check --dir run --json - < urls.txt
+```
+
+| Input | Result | Time, at 640 slots/s |
+|---|---|---|
+| 5,000 listed URLs, and pages on 5,000 listed domains | 9,999 listed. The other domain is a public suffix, which the import skips and reports | 86 s |
+| 10,000 of the list's paths on unlisted hosts | All not listed | 91 s |
+| One URL, with the start of `check` | | 0.8 s; 0.2 s with a small list |

@@ -69,3 +69,8 @@ Lookups beside GFNI use [the same ports](scan-overlap.md), and add instructions.
 
 **Wrong guesses.** Scalar instructions were assumed to be free beside the vector loop: the first clean version had bounds checks and variable strides, and was 3% slower
 than the old kernel. A 3x8 tile had been ruled out for lack of registers, but a sum in memory costs only one store per iteration.
+
+## Whole machines
+
+With whole rows and 16M records, 20 Zen 5 machines of 8 vCPUs scanned 3,099 to 5,509 slots/s, 4,480 on average. A Zen 3 scanned 2,623 to 2,832 slots/s on 32 vCPUs.
+The limit of a Zen 4 is 358 slots/s per core at 3 GHz, but none was available.

@@ -1,4 +1,19 @@
-//! The header of encoded slices and patches, and the parser of patches.
+//! The header of encoded slices and patches, and the parser of patches. Integers are little-endian.
+//!
+//! Range `r` of a sub-table starts at leaf `r * leaf_count / range_count`. Data shard `j` holds the `j`-th
+//! `ceil(row_size / k)` bytes of each row and `ceil(32 / k)` bytes of each node, zero-padded. Parity is over GF(2^8)
+//! modulo 0x11d.
+//!
+//! The header is the magic (4 bytes), the format version (2), `k` and `m` (1 each), and `leaf_count`, `range_count` and
+//! `worker_index` (4 each). A stripe adds `stripe_index + 1` times the number of workers to `worker_index`.
+//! For each level from 0 (the rows) to `depth`:
+//!
+//! - A *slice* has the shard's part of every value that depends on the partition's rows, in index order.
+//! - A *patch* has a 4-byte count, that many ascending 4-byte indices, and their nonzero XOR differences, so it applies
+//!   in both directions.
+//!
+//! A *slice answer* is the shard's part of the row, then of levels 1 to `depth`. A node's selection bit is the XOR of
+//! those of the partition's rows below it. The partitions' answers XOR to their sub-table's.
 
 use crate::{SliceSpec, xor_into};
 

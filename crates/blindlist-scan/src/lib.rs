@@ -1,4 +1,4 @@
-//! Batched DPF evaluation over erasure-coded table slices. `docs/scan.md` specifies the formats and kernels.
+//! Batched DPF evaluation over erasure-coded table slices. The module `format` specifies their encoding.
 //!
 //! A [`Coding`] cuts a table into slices, one per worker. [`encode_slice`] serializes a slice, [`Slice::load`]
 //! lays it out for a [`Backend`], and [`Scanner::scan`] answers a batch of keys from it. A [`Decoder`] combines

@@ -58,7 +58,7 @@ fn draw_slice(random: &mut ChaCha8Rng, spec: &SliceSpec) -> Vec<u8> {
     encoded
 }
 
-/// Computes a slice answer from the definitions in docs/scan.md.
+/// Computes a slice answer from the definitions in `src/format.rs`.
 fn compute_reference_answer(spec: &SliceSpec, encoded: &[u8], prg: &Prg, key: &[u8]) -> Vec<u8> {
     let (coding, geometry) = (spec.coding(), spec.coding().geometry());
     let get_first_row = |range: usize| (range * geometry.leaf_count() as usize / coding.range_count() * 1024) as u32;

@@ -8,7 +8,7 @@ use crate::Verdict;
 
 const MAX_EXAMPLE_COUNT: usize = 5;
 
-/// A way in which a history breaks a promise. `docs/workloads.md` maps each to its promise.
+/// A way in which a history breaks a promise.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Violation {

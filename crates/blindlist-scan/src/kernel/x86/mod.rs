@@ -1,4 +1,7 @@
 //! The vector kernels. They evaluate many keys side by side, with one byte of each key in a vector.
+//!
+//! [`expand`] yields the selections, [`tail`] multiplies them by the Merkle nodes, [`rows`] or [`strassen`] by wide rows,
+//! and [`bands`] by overlays. One key costs a whole vector. A thread works on blocks of 1,024 to 3,072 keys, in 2 to 16 MB.
 
 mod avx2;
 mod avx512;
