@@ -1,6 +1,6 @@
 # Independent tests after a0def54
 
-Each tester ran the real programs as separate processes. The finds have their own [entries](README.md#bugs).
+Each tester ran the real programs as separate processes. The finds have their own [entries](README.md).
 
 | Tester of | Code | Finds | What held |
 |---|---|---|---|
