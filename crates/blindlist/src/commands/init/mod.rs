@@ -74,7 +74,7 @@ impl Validity {
 #[derive(clap::Subcommand)]
 enum InitStep {
     /// Write the party's site.toml from the output of `plan`
-    DeploymentDirectory(deployment::SiteArguments),
+    Site(deployment::SiteArguments),
     /// Configure the nodes, and send each host its files; the hosts create missing keys and install delegations
     Push(deployment::PushArguments),
     /// Offline: sign or renew every node's delegation, and the generation or the next directory
@@ -184,7 +184,7 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
         site.read_plan()?.check_placement()?;
     }
     match arguments.step {
-        InitStep::DeploymentDirectory(arguments) => deployment::create_site(&site, arguments),
+        InitStep::Site(arguments) => deployment::create_site(&site, arguments),
         InitStep::Push(arguments) => deployment::push_site(&site, arguments),
         InitStep::Sign(arguments) => deployment::sign_site(&site, arguments),
         InitStep::Revoke(arguments) => key_statements::revoke_keys(&site, arguments),
