@@ -90,32 +90,42 @@ impl<'a, S: Simd> Panel<'a, S> {
                 || self.multiply_separately(simd, buffer),
             );
         } else {
-            let mut pair = 0;
-            while pair < pair_count {
-                pair += match pair_count - pair {
-                    2 | 4 => self.multiply_chains::<2>(simd, pair, buffer),
-                    _ => self.multiply_chains::<3>(simd, pair, buffer),
+            // The selections exceed the L2 cache, so a panel starts with those that were written or used last.
+            let mut remaining_count = pair_count;
+            while remaining_count > 0 {
+                let tile_count = if let 2 | 4 = remaining_count { 2 } else { 3 };
+                let pair = if self.is_odd { pair_count - remaining_count } else { remaining_count - tile_count };
+                remaining_count -= tile_count;
+                let next_pair = match (remaining_count, self.is_odd) {
+                    (0, _) => pair + pair_count,
+                    (_, true) => pair + tile_count,
+                    (_, false) => pair.saturating_sub(3),
                 };
+                match tile_count {
+                    2 => self.multiply_chains::<2>(simd, pair, next_pair, buffer),
+                    _ => self.multiply_chains::<3>(simd, pair, next_pair, buffer),
+                }
             }
         }
         self.next_operands.write_groups(simd, self.group_count);
     }
 
-    /// Computes all products for one register tile, and returns its number of pairs. Two tiles write nearly all of
-    /// `next_operands`.
+    /// Computes all products for one register tile, and prefetches the sums from `next_pair` on. Two tiles write nearly
+    /// all of `next_operands`.
     #[inline(always)]
     fn multiply_chains<const VECTORS: usize>(
         &mut self,
         simd: S,
         first_pair: usize,
+        next_pair: usize,
         buffer: &mut Vec<S::Operand>,
-    ) -> usize {
+    ) {
         simd.run(
             #[inline(always)]
             || {
                 // A local variable can stay in registers.
                 let mut next_operands = std::mem::take(&mut self.next_operands);
-                let mut prefetch = Prefetch::new_stream(self.sums[first_pair + VECTORS..].as_ptr().cast());
+                let mut prefetch = Prefetch::new_stream(self.sums.as_ptr().wrapping_add(next_pair).cast());
                 let mut registers = [[simd.zero(); STRIPE_WIDTH]; VECTORS];
                 let selections = &self.selections[Self::get_selection_index(first_pair, self.sums.len(), 0)..];
                 let selections = &selections[..VECTORS * PRODUCT_COUNT * OPERAND_STRIDE];
@@ -145,7 +155,6 @@ impl<'a, S: Simd> Panel<'a, S> {
                 self.next_operands = next_operands;
             },
         );
-        VECTORS
     }
 
     /// Computes each product for all pairs, so that its lookup tables are built once and stay in the L1 cache.
