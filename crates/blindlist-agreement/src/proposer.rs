@@ -83,13 +83,13 @@ impl Proposer {
     /// Records the epochs in `view`, and returns whether one of them is higher than this process's own.
     ///
     /// `expired_epoch` is the highest epoch of an expired key. It shows no running publisher, but stores may have promised it.
-    /// A leader that `is_blocked` lets the standbys take over.
-    pub fn follow_epochs(&mut self, view: &View, expired_epoch: u64, is_blocked: bool) -> bool {
+    /// A leader that `is_yielding` lets the standbys take over.
+    pub fn follow_epochs(&mut self, view: &View, expired_epoch: u64, is_yielding: bool) -> bool {
         let promises = view.stores.iter().flatten().flatten().map(|report| report.state.promise);
         self.known_epoch = promises.fold(self.known_epoch.max(expired_epoch), u64::max);
         self.is_synchronized |= view.has_voter_quorums();
         self.has_leader = view.has_both_quorums(|_| true)
-            && if self.fence.is_some() { !is_blocked } else { !view.lacks_leader(self.known_epoch) };
+            && if self.fence.is_some() { !is_yielding } else { !view.lacks_leader(self.known_epoch) };
         self.get_epoch().is_some_and(|epoch| epoch < self.known_epoch)
     }
 

@@ -41,6 +41,7 @@ pub struct Submitter {
     /// When the publisher drew its present epoch, in Unix nanoseconds, or 0 without one.
     term_start: Arc<AtomicU64>,
     has_version: Arc<OnceLock<()>>,
+    is_input_stalled: Arc<AtomicBool>,
 }
 
 impl Submitter {
@@ -48,17 +49,19 @@ impl Submitter {
     ///
     /// `remove_marker` removes what allows this publisher to start a new list, and returns whether it has succeeded.
     pub fn new(remove_marker: impl Fn() -> bool + Send + Sync + 'static) -> (Self, impl FnMut(&mut Publisher)) {
-        let (queue, dry_run_lock, is_marker_removed, term_start, has_version) = Default::default();
+        let (queue, dry_run_lock, is_marker_removed, term_start, has_version, is_input_stalled) = Default::default();
         let remove_marker = Box::new(remove_marker);
-        let submitter = Self { queue, dry_run_lock, remove_marker, is_marker_removed, term_start, has_version };
+        let submitter =
+            Self { queue, dry_run_lock, remove_marker, is_marker_removed, term_start, has_version, is_input_stalled };
         let (queue, mut pending) = (Arc::clone(&submitter.queue), Vec::new());
         let (term_start, has_version) = (Arc::clone(&submitter.term_start), Arc::clone(&submitter.has_version));
-        let mut epoch = None;
+        let (is_input_stalled, mut epoch) = (Arc::clone(&submitter.is_input_stalled), None);
         let exchange_requests = move |publisher: &mut Publisher| {
             if mem::replace(&mut epoch, publisher.get_epoch()) != epoch {
                 let unix_time = epoch.and_then(|_| UNIX_EPOCH.elapsed().ok()).unwrap_or_default();
                 term_start.store(unix_time.as_nanos() as u64, Ordering::Relaxed);
             }
+            publisher.set_input_stalled(is_input_stalled.load(Ordering::Relaxed));
             if publisher.get_saved_number() > 0 {
                 has_version.get_or_init(|| ());
             }
@@ -135,6 +138,10 @@ impl VersionWriter for Submitter {
 
     fn submit_query(&self, query: Query) {
         self.push_submission(Submission::Query(query));
+    }
+
+    fn set_input_stalled(&self, is_stalled: bool) {
+        self.is_input_stalled.store(is_stalled, Ordering::Relaxed);
     }
 
     fn get_term_start(&self) -> Option<Duration> {

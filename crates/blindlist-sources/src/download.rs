@@ -12,6 +12,8 @@ use blindlist_runtime::{lock, replace_file_with};
 use ureq::http::{HeaderName, HeaderValue, StatusCode, Version, header};
 use ureq::tls::{RootCerts, TlsConfig};
 
+use crate::feed_files::FeedFile;
+
 /// How one feed is downloaded.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) struct DownloadSettings {
@@ -34,8 +36,8 @@ pub(crate) struct DownloadState {
     due_time: u64,
     /// The headers of a conditional request for the file.
     conditions: Vec<(HeaderName, HeaderValue)>,
-    /// Whether the response has marked its end. One that only closes its connection may be truncated.
-    pub is_whole: bool,
+    /// The file, if its response has marked its end. One that only closes its connection may be truncated.
+    pub whole_file: Option<FeedFile>,
     /// Why the last request has failed.
     pub error: Option<String>,
 }
@@ -121,7 +123,7 @@ impl Downloader {
         let conditions =
             [(header::IF_NONE_MATCH, parts.headers.get(header::ETAG)), (header::IF_MODIFIED_SINCE, last_modified)];
         state.conditions = conditions.into_iter().filter_map(|(name, value)| Some((name, value?.clone()))).collect();
-        state.is_whole = is_whole;
+        state.whole_file = FeedFile::inspect(path)?.filter(|_| is_whole);
         Ok(())
     }
 }

@@ -76,6 +76,9 @@ pub trait VersionWriter: Send + Sync {
         Some(Duration::MAX)
     }
 
+    /// Tells the node whether the feed directory has stopped responding, so that it leaves the leadership to another.
+    fn set_input_stalled(&self, _is_stalled: bool) {}
+
     /// Returns the time of an operation that starts now.
     fn read_unix_seconds(&self) -> u64 {
         UNIX_EPOCH.elapsed().unwrap_or_default().as_secs()
@@ -171,6 +174,10 @@ impl ListEditor {
 
     pub(crate) fn get_term_start(&self) -> Option<Duration> {
         self.writer.get_term_start()
+    }
+
+    pub(crate) fn set_input_stalled(&self, is_stalled: bool) {
+        self.writer.set_input_stalled(is_stalled);
     }
 
     /// Returns the context of an edit that the node plans by itself, which lapses with the term of `term_start`.

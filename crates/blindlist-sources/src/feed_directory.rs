@@ -139,18 +139,20 @@ impl FeedDirectory {
         for (name, settings) in feeds.iter_mut().filter_map(|(name, settings)| Some((name, settings.as_mut().ok()?))) {
             let Some(download) = &settings.download else { continue };
             let (path, state) = self.downloader.find_download(&download.url);
-            settings.rules.is_complete |= state.is_whole;
             faults.extend(
                 state.error.map(|error| (name.clone(), format!("unreachable: its download has failed: {error}"))),
             );
             let file = if listing.files.contains_key(name) {
                 Err(io::Error::other("it has both a `url` and a file in feed_directory; remove one"))
             } else {
-                FeedFile::inspect(&path)
-                    .ok()
-                    .flatten()
-                    .ok_or(io::Error::other("this publisher has not downloaded it yet"))
+                let result = self.access.run_operation(&path, METADATA_TIMEOUT, |path, _| FeedFile::inspect(path));
+                result.and_then(|file| {
+                    file.ok().flatten().ok_or(io::Error::other("this publisher has not downloaded it yet"))
+                })
             };
+            // A download may have replaced the file since `state` was written.
+            settings.rules.is_complete |=
+                state.whole_file.is_some_and(|whole| file.as_ref().is_ok_and(|file| *file == whole));
             listing.files.insert(name.clone(), file);
         }
         faults
@@ -190,7 +192,8 @@ impl FeedDirectory {
         let now = UNIX_EPOCH + Duration::from_secs(unix_seconds);
         let options =
             ImportOptions { settings: settings.import.clone(), allow_empty, max_records, now, ..self.options.clone() };
-        let listed_file = file.clone();
+        // The history may have a later file by the end of the import.
+        let (listed_file, stamp) = (file.clone(), self.create_stamp(name, file));
         let result = self.access.run_operation(&file.path, READ_TIMEOUT, move |path, report_progress| {
             let result = import_files(&[path.into()], &options, report_progress);
             if listed_file.is_unchanged() { Ok(result) } else { Err(io::Error::other("the file is being written")) }
@@ -216,7 +219,7 @@ impl FeedDirectory {
         let next_change_time = import.next_change_time.and_then(|time| time.duration_since(UNIX_EPOCH).ok());
         let parsed = ParsedFile {
             fingerprint: self.compute_fingerprint(file, settings),
-            stamp: self.create_stamp(name, file),
+            stamp,
             rules: settings.rules,
             ending: summary.ending.clone(),
             cancelled_count: summary.cancelled_count,

@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 use std::{fs, io};
 
+use crate::feed_settings::SETTINGS_FILE_NAME;
 use crate::feed_state::FileTime;
 
 /// The longest wait for a directory listing or a file's metadata.
@@ -60,6 +61,14 @@ pub(crate) struct DirectoryListing {
     pub files: BTreeMap<String, io::Result<FeedFile>>,
     /// `feeds.toml` and its text.
     pub settings: Option<(FeedFile, String)>,
+}
+
+impl DirectoryListing {
+    /// Returns the accessible files by name, with that of the settings.
+    pub fn iter_files(&self) -> impl Iterator<Item = (&str, &FeedFile)> {
+        let files = self.files.iter().filter_map(|(name, file)| Some((name.as_str(), file.as_ref().ok()?)));
+        files.chain(self.settings.iter().map(|(file, _)| (SETTINGS_FILE_NAME, file)))
+    }
 }
 
 /// The endings that download tools give to incomplete files, and editors and package managers to backups.

@@ -10,7 +10,7 @@ use crate::catalog::{Catalog, SourceId};
 use crate::contents::StatedEntry;
 use crate::entry::{Entry, Listing};
 use crate::feed_guard::{FeedDifference, Verdict};
-use crate::feed_state::{AppliedFile, FeedState, ImportStamp, PublishedSettings};
+use crate::feed_state::{AppliedFile, FeedState, FileDigest, ImportStamp, PublishedSettings};
 use crate::guard::{SizeChange, list_unterminated_hashes};
 use crate::reserved_keys::is_reserved_key;
 use crate::rewrite::{Effect, Item, Scope};
@@ -83,12 +83,13 @@ pub struct FeedBatch {
     /// Sorted by hash, and then by feed.
     records: Vec<FeedRecord>,
     pub(crate) settings: Option<PublishedSettings>,
+    pub(crate) inherited_files: Option<BTreeMap<String, FileDigest>>,
 }
 
 impl FeedBatch {
     /// Returns whether the batch changes nothing.
     pub fn is_empty(&self) -> bool {
-        self.feeds.is_empty() && self.settings.is_none()
+        self.feeds.is_empty() && self.settings.is_none() && self.inherited_files.is_none()
     }
 
     /// Adds the feed `name` once. Its `contents` have no deletes, and are empty for `Remove`.
@@ -196,6 +197,7 @@ impl Sources<'_> {
         let (mut refusals, mut candidates) = (BTreeMap::new(), Vec::new());
         let mut catalog = self.catalog.clone();
         catalog.settings = batch.settings.as_ref().unwrap_or(&self.catalog.settings).clone();
+        catalog.inherited_files = batch.inherited_files.as_ref().unwrap_or(&self.catalog.inherited_files).clone();
         for (feed_index, ChangedFeed { name, action, .. }) in (0..).zip(&batch.feeds) {
             let mut candidate = Candidate { feed_index, difference: FeedDifference::default(), is_unchanged: false };
             if let FeedAction::Import(file) = action {

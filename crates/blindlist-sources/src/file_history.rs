@@ -124,6 +124,15 @@ impl FileHistory {
             None => history.is_new && published.modification_time == FileTime::default(),
         }
     }
+
+    /// Returns whether this host has had the file of `published`, and has other contents now.
+    pub fn has_replaced_import(&self, name: &str, published: &ImportStamp) -> bool {
+        let state = lock(&self.state);
+        let history = state.0.as_ref().and_then(|histories| histories.get(name));
+        history.zip(published.file_digest).is_some_and(|(history, digest)| {
+            history.digests.contains(&digest) && history.last_file.is_some_and(|(_, last)| last != digest)
+        })
+    }
 }
 
 impl NameHistory {

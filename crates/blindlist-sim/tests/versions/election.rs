@@ -1,14 +1,16 @@
 //! Standby publishers, the relay between the operators, and a publisher's stalled disk.
 
+use blindlist_api::management::NotReadyCause;
 use blindlist_protocol::DeploymentSpec;
+use blindlist_publisher::get_publisher_health;
 use blindlist_runtime::simulation::HostId;
 use blindlist_server::Publication;
 
 use crate::cluster::*;
 
-const PUBLISHERS: [HostId; 3] = [PUBLISHER, PUBLISHER + 1, PUBLISHER + 2];
+pub const PUBLISHERS: [HostId; 3] = [PUBLISHER, PUBLISHER + 1, PUBLISHER + 2];
 
-fn start_with_standbys(publisher_count: usize, seed: u64) -> Cluster {
+pub fn start_with_standbys(publisher_count: usize, seed: u64) -> Cluster {
     let mut cluster = Cluster::new(&DeploymentSpec { publisher_count, ..create_spec() }, seed);
     cluster.start_hosts(&PUBLISHERS[..publisher_count]);
     let mut cluster = cluster.publish_first_version();
@@ -17,7 +19,7 @@ fn start_with_standbys(publisher_count: usize, seed: u64) -> Cluster {
 }
 
 #[track_caller]
-fn start_followers(cluster: &mut Cluster, hosts: &[HostId]) {
+pub fn start_followers(cluster: &mut Cluster, hosts: &[HostId]) {
     cluster.start_hosts(hosts);
     cluster.wait_until("the standbys follow", |cluster| {
         let mut statuses = hosts.iter().map(|&host| cluster.get_publisher_status(host).unwrap());
@@ -68,7 +70,7 @@ fn one_of_three_publishers_keeps_leading_but_is_not_elected() {
     cluster.publish_versions(1);
     cluster.restart_hosts(&[PUBLISHER]);
     cluster.run_for(30 * SECOND);
-    assert_eq!(cluster.list_leaders(), []);
+    assert!(cluster.list_leaders().is_empty());
     cluster.wipe_hosts(&PUBLISHERS[2..]);
     cluster.publish_versions(1);
 }
@@ -114,8 +116,10 @@ fn standby_reports_a_lag_until_it_has_caught_up_and_not_during_ordinary_versions
     cluster.start_hosts(&[standby]);
     cluster.wait_until("the standby follows", |cluster| get_status(cluster).is_following);
     assert!(get_status(&cluster).is_lagging && get_status(&cluster).saved_version < Some(number));
+    assert_eq!(get_publisher_health(&get_status(&cluster)).cause, Some(NotReadyCause::CatchingUp));
     cluster.wait_until("the standby has caught up", |cluster| !get_status(cluster).is_lagging);
     assert!(get_status(&cluster).saved_version >= Some(number));
+    assert!(get_publisher_health(&get_status(&cluster)).is_ready);
 }
 
 /// The restarted store stays down for longer than any election timeout, and a new leader could not recover it.
@@ -226,4 +230,19 @@ fn stalled_disk_delays_one_version_is_reported_and_catches_up() {
     assert!(!is_stalled(&mut cluster));
     cluster.check_history(&STORES);
     assert!(cluster.export_records(PUBLISHER, number).unwrap() == cluster.records);
+}
+
+#[test]
+fn stalled_leaders_stop_no_version_and_change_only_every_five_minutes_until_one_recovers() {
+    let mut cluster = start_with_standbys(2, 9);
+    PUBLISHERS[..2].iter().for_each(|&host| cluster.world.set_stalled_executor(host, Some(0)));
+    cluster.publish_versions(1);
+    cluster.run_for(60 * SECOND);
+    let [leader] = cluster.list_leaders()[..] else { panic!("leaders: {:?}", cluster.list_leaders()) };
+    let (epoch, standby) = (get_epoch(&cluster, leader), PUBLISHERS[0] + PUBLISHERS[1] - leader);
+    assert!(!cluster.run_until(240 * SECOND, |cluster| get_epoch(cluster, leader) != epoch));
+    cluster.publish_from(leader, create_upserts(0..5, "second"));
+    cluster.world.set_stalled_executor(standby, None);
+    assert!(cluster.run_until(60 * SECOND, |cluster| cluster.list_leaders() == [standby]));
+    cluster.check_history(&STORES);
 }

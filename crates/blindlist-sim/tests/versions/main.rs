@@ -3,6 +3,7 @@
 mod agreement;
 mod cluster;
 mod election;
+mod feeds;
 mod formats;
 mod freshness;
 mod history;

@@ -98,15 +98,24 @@ pub fn run_publisher(arguments: NodeArguments) -> Result<()> {
         FeedDirectory::new(section.feed_directory, options, data_directory, publisher_id, DEBOUNCE_INTERVAL);
     // It also runs without a directory, to report the feeds of another publisher as missing.
     let watcher = Arc::new(FeedWatcher::new(directory, editor.clone()));
-    let (polled_watcher, interval) =
-        (Arc::clone(&watcher), Duration::from_millis(generation.publish_interval_ms.into()));
-    spawn_thread("feed-watcher", move || {
-        lower_thread_priority();
-        polled_watcher.watch_directory(interval);
-    })?;
+    spawn_watcher_threads(&watcher, Duration::from_millis(generation.publish_interval_ms.into()))?;
     let handler = RequestHandler { submitter, editor, watcher: Arc::clone(&watcher), has_feed_directory };
     serve_requests(&section.api_socket, handler, publisher.trust().clone())?;
     process.run(publisher, between_steps, move |status| RoleReport::Publisher { status, sources: watcher.get_report() })
+}
+
+fn spawn_watcher_threads(watcher: &Arc<FeedWatcher>, interval: Duration) -> Result<()> {
+    let spawn = |name, watch: fn(&FeedWatcher, Duration)| {
+        let watcher = Arc::clone(watcher);
+        spawn_thread(name, move || {
+            lower_thread_priority();
+            watch(&watcher, interval);
+        })
+    };
+    spawn("feed-watcher", FeedWatcher::watch_directory)?;
+    spawn("feed-downloads", FeedWatcher::watch_downloads)?;
+    spawn("feed-history", |watcher, _| watcher.watch_files())?;
+    Ok(())
 }
 
 /// Returns the random number that tells a restart on `data_directory` from a takeover by another publisher.

@@ -1,76 +1,32 @@
-//! Keeps each feed's entries equal to its file in the watched directory, and reports the feeds for which it cannot.
+//! Keeps each feed's entries equal to its file in the watched directory.
 
-use std::collections::{BTreeMap, BTreeSet};
+mod commands;
+mod report;
+mod takeover;
+
+use std::collections::BTreeMap;
 use std::io::{self, ErrorKind};
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use blindlist_runtime::lock;
-use serde::{Deserialize, Serialize};
 
+pub use self::report::{FEED_DIRECTORY_NAME, FeedReport, FeedsReport};
 use crate::catalog::Catalog;
 use crate::feed_files::{DirectoryListing, FeedFile, may_be_temporary};
 use crate::feed_settings::{SETTINGS_FILE_NAME, WatchedSettings, normalize_settings, parse_settings};
-use crate::feed_state::{FeedState, ImportStamp, PublishedSettings};
-use crate::{
-    Contents, EditContext, Failure, FeedAction, FeedBatch, FeedDirectory, FeedRefusal, HeldEntry, ListEditor,
-    PublishReport, SizeOverrides, Update,
-};
-
-/// The name under which [`FeedsReport::feeds`] has the feed directory itself.
-pub const FEED_DIRECTORY_NAME: &str = ".";
+use crate::feed_state::{FileDigest, ImportStamp, PublishedSettings};
+use crate::{EditContext, Failure, FeedAction, FeedBatch, FeedDirectory, FeedRefusal, ListEditor, PublishReport};
 
 /// How often the watcher checks whether its publisher has become the leader, or a standby.
 const TERM_POLL_INTERVAL: Duration = Duration::from_millis(200);
-/// How often it lists the directory between two polls, so that its history has each file that a leader imports.
+/// How often it lists the directory, so that its history has each file that a leader imports.
 const LISTING_INTERVAL: Duration = Duration::from_secs(2);
-const OVERRIDE_FAULT_NAME: &str = "overridden";
 const MISSING_SETTINGS_FAULT: &str =
     "missing: the published settings apply until the file returns or `feeds accept feeds.toml` removes them";
 const MISSING_FAULT: &str = "missing: its entries stay until the file returns or `feeds accept` removes them";
 const TEMPORARY_FAULT: &str = "refused: its name is like that of a temporary file; if it is a feed, run `feeds accept`";
-
-/// The state of one feed.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct FeedReport {
-    /// The entries of the last imported file.
-    pub entry_count: u64,
-    /// Why the list does not follow the feed's file. It starts with the name of the fault and a colon.
-    pub fault: Option<String>,
-    /// Its entries that a rollback or a replacement overrides.
-    #[serde(default)]
-    pub overridden_count: u64,
-    /// The columns that the last import has used and ignored.
-    #[serde(default)]
-    pub columns: Option<String>,
-    /// The modification time of its newest imported file, in Unix seconds.
-    #[serde(default)]
-    pub modification_time: Option<u64>,
-}
-
-/// The part of a publisher's status that concerns its feeds.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct FeedsReport {
-    /// By file name.
-    pub feeds: BTreeMap<String, FeedReport>,
-    /// The entries that wait for a person.
-    pub held_entries: Vec<HeldEntry>,
-}
-
-impl FeedReport {
-    /// Returns the age of its newest imported file at `unix_seconds`.
-    pub fn get_age(&self, unix_seconds: u64) -> Option<Duration> {
-        self.modification_time.map(|time| Duration::from_secs(unix_seconds.saturating_sub(time)))
-    }
-}
-
-impl FeedsReport {
-    /// Returns one sentence for each fault.
-    pub fn describe_faults(&self) -> impl Iterator<Item = String> {
-        self.feeds.iter().filter_map(|(name, feed)| Some(format!("feed {name} is {}", feed.fault.as_ref()?)))
-    }
-}
 
 /// The text of each feed's fault, by name.
 type Faults = BTreeMap<String, String>;
@@ -117,7 +73,10 @@ pub struct FeedWatcher {
     file_faults: Mutex<Faults>,
     /// Whether `file_faults` comes from a reading of the directory.
     has_polled: AtomicBool,
+    /// The leader's inherited files for which this process has taken over.
+    taken_files: Mutex<Option<BTreeMap<String, FileDigest>>>,
     report: Mutex<FeedsReport>,
+    refresh_lock: Mutex<()>,
 }
 
 impl FeedWatcher {
@@ -131,30 +90,51 @@ impl FeedWatcher {
             local_state: Mutex::default(),
             file_faults: Mutex::default(),
             has_polled: false.into(),
+            taken_files: Mutex::default(),
             report,
+            refresh_lock: Mutex::default(),
         }
     }
 
-    /// Publishes the changed files once per `interval`.
+    /// Polls once per `interval`, for ever.
     pub fn watch_directory(&self, interval: Duration) {
+        self.repeat_operation(interval, Self::poll_directory);
+    }
+
+    /// Downloads once per `interval`, for ever. In a thread of its own, neither a slow server nor a stalled data
+    /// directory delays the other files.
+    pub fn watch_downloads(&self, interval: Duration) {
+        self.repeat_operation(interval, Self::download_feeds);
+    }
+
+    /// Records the files for ever. It needs a thread of its own, because a standby's poll waits while it lags.
+    pub fn watch_files(&self) {
+        loop {
+            self.record_files();
+            std::thread::sleep(LISTING_INTERVAL);
+        }
+    }
+
+    /// Runs `operation` once per `interval`, and when a term starts or ends.
+    fn repeat_operation(&self, interval: Duration, operation: fn(&Self)) {
         loop {
             let (start, term_start) = (Instant::now(), self.editor.get_term_start());
-            // A slow server delays no file of the directory.
-            self.poll_directory();
-            self.download_feeds();
-            let mut listing_time = Instant::now();
+            operation(self);
             while start.elapsed() < interval && self.editor.get_term_start() == term_start {
-                if listing_time.elapsed() >= LISTING_INTERVAL {
-                    // The next poll reports an error.
-                    let _ = self.directory.list_files();
-                    listing_time = Instant::now();
-                }
                 std::thread::sleep(interval.saturating_sub(start.elapsed()).min(TERM_POLL_INTERVAL));
             }
         }
     }
 
-    /// Publishes the changed files, ends the expired decisions, and refreshes the report. A standby only does the last.
+    /// Adds the present files to this host's history, and tells the node whether the directory responds.
+    pub fn record_files(&self) {
+        // The next poll reports the error.
+        let is_stalled = self.directory.list_files().is_err_and(|error| error.kind() == ErrorKind::TimedOut);
+        self.editor.set_input_stalled(is_stalled);
+    }
+
+    /// Publishes the changed files, ends the expired decisions, and refreshes the report. A standby only does the last,
+    /// unless it takes over for a file.
     pub fn poll_directory(&self) {
         if let Err(failure) = self.publish_changed_files() {
             lock(&self.file_faults).insert(FEED_DIRECTORY_NAME.into(), format!("refused: {failure}"));
@@ -194,8 +174,8 @@ impl FeedWatcher {
         }
         if local.initial_files.is_none() {
             // Before the query, which waits for the leadership.
-            let DirectoryListing { files, settings } = self.directory.list_files().map_err(create_directory_failure)?;
-            let files = files.into_values().flatten().chain(settings.map(|(file, _)| file));
+            let listing = self.directory.list_files().map_err(create_directory_failure)?;
+            let files = listing.iter_files().map(|(_, file)| file.clone());
             local.initial_files =
                 Some(files.filter(|file| term_start.is_none_or(|time| file.is_older_than(time))).collect());
         }
@@ -210,21 +190,6 @@ impl FeedWatcher {
                 || catalog.removed_feeds.contains_key(name)
         });
         Ok(Snapshot { listing, listing_time: Instant::now(), catalog, max_records, unix_seconds })
-    }
-
-    /// Returns the other publisher that has imported `name` last, if `file` is unchanged since this term began and
-    /// is not known to follow that import. For a new name, that is the publisher of any feed.
-    fn find_predecessor(&self, local: &LocalState, catalog: &Catalog, name: &str, file: &FeedFile) -> Option<u64> {
-        local.initial_files.iter().flatten().find(|initial| *initial == file)?;
-        let settings_stamp = Some(catalog.settings.stamp).filter(|_| name == SETTINGS_FILE_NAME);
-        let feed_stamp = catalog.feeds.get(name).map(|feed| feed.stamp).or(catalog.removed_feeds.get(name).copied());
-        if self.directory.history.follows_import(name, file, &settings_stamp.or(feed_stamp).unwrap_or_default()) {
-            return None;
-        }
-        match settings_stamp.filter(|stamp| stamp.publisher_id.is_some()).or(feed_stamp) {
-            Some(stamp) => self.directory.get_other_publisher(&stamp),
-            None => catalog.feeds.values().find_map(|feed| self.directory.get_other_publisher(&feed.stamp)),
-        }
     }
 
     /// Returns the settings of the directory, unless the rules for files keep the published ones. `is_accepted` lifts
@@ -273,7 +238,7 @@ impl FeedWatcher {
         if local.term_start.is_none() {
             lock(&self.file_faults).clear();
             self.has_polled.store(false, Ordering::Release);
-            return Ok(());
+            return self.take_over_inherited_files(&snapshot);
         }
         let mut settings = self.choose_settings(&local, &snapshot, false).map_err(create_directory_failure)?;
         let download_faults = self.directory.add_downloads(&mut snapshot.listing, &mut settings.feeds);
@@ -291,6 +256,8 @@ impl FeedWatcher {
         local.rejections.retain(|name, _| files.contains_key(name));
         let (mut batch, mut fingerprints) = (FeedBatch::default(), BTreeMap::new());
         batch.settings = settings.update;
+        batch.inherited_files = Some(self.list_inherited_files(&local, &snapshot))
+            .filter(|files| *files != snapshot.catalog.inherited_files);
         for (name, file) in files {
             let result = match (file, &settings.feeds.remove(name).unwrap_or_else(|| Ok(WatchedSettings::default()))) {
                 (Ok(_), Ok(WatchedSettings { download: None, .. }))
@@ -387,143 +354,5 @@ impl FeedWatcher {
             tracing::info!("published the feed directory: {:?}", result.0);
         }
         Ok(result)
-    }
-
-    /// Makes the present file of the feed `name` its contents, or removes the feed if it has no file. For
-    /// `feeds.toml` it does that with the settings.
-    pub fn accept_feed(&self, name: &str, context: EditContext) -> Result<PublishReport, Failure> {
-        let mut local = lock(&self.local_state);
-        let refuse = |cause: String| Failure::Refused(format!("feed {name}: {cause}"));
-        if !self.directory.has_path() {
-            return Err(refuse("this publisher runs without feed_directory; set it, and restart the publisher".into()));
-        }
-        let mut snapshot = self.take_snapshot(&mut local)?;
-        let settings = self.choose_settings(&local, &snapshot, name == SETTINGS_FILE_NAME);
-        let mut settings = settings.map_err(|error| refuse(error.to_string()))?;
-        if let Some(Err(error)) = settings.feeds.get(name) {
-            return Err(refuse(error.to_string()));
-        }
-        self.directory.add_downloads(&mut snapshot.listing, &mut settings.feeds);
-        let file = snapshot.listing.files.remove(name);
-        let file =
-            file.filter(|file| !file.as_ref().is_err_and(|error| error.kind() == ErrorKind::NotFound)).transpose();
-        let mut batch = FeedBatch::default();
-        batch.settings = settings.update;
-        match file.map_err(|error| refuse(error.to_string()))? {
-            Some(file) => {
-                let settings = settings.feeds.remove(name).and_then(Result::ok);
-                self.directory.debounce_file(&file, snapshot.listing_time);
-                let (parsed, contents) = self
-                    .directory
-                    .import_file(
-                        (name, &file),
-                        &settings.unwrap_or_default(),
-                        true,
-                        (snapshot.max_records, snapshot.unix_seconds),
-                    )
-                    .map_err(|refusal| refuse(refusal.cause))?;
-                batch.add_feed(name.to_owned(), FeedAction::Accept(parsed), contents);
-            }
-            None if snapshot.catalog.feeds.contains_key(name) => {
-                batch.add_feed(name.to_owned(), FeedAction::Remove, Contents::default());
-            }
-            None if name == SETTINGS_FILE_NAME => {}
-            None => {
-                return Err(refuse(format!(
-                    "no such feed; the feeds are {:?}",
-                    Vec::from_iter(snapshot.catalog.feeds.keys())
-                )));
-            }
-        }
-        let (report, mut refusals) = self.publish_batch(batch, context.clone())?;
-        refusals.remove(name).map_or(Ok(()), |cause| Err(refuse(cause.to_string())))?;
-        if !context.dry_run {
-            local.rejections.remove(name);
-            lock(&self.file_faults).remove(name);
-            self.refresh_report()?;
-        }
-        Ok(report)
-    }
-
-    /// Runs [`reset_to_feeds`](crate::Sources::reset_to_feeds), unless a feed has another fault than an override: the unattributed entries may
-    /// be those of a file that has never been imported.
-    pub fn reset_list(&self, context: EditContext, overrides: SizeOverrides) -> Result<PublishReport, Failure> {
-        if !context.dry_run {
-            if self.editor.get_term_start().is_none() {
-                // Only the leader knows the faults of its files, and any write makes a standby the leader.
-                self.editor.edit_list(EditContext::default(), |_| Ok((Update::default(), ())))?;
-            }
-            self.publish_changed_files()?;
-        }
-        let mut report = self.read_report()?;
-        report.feeds.retain(|_, feed| !feed.fault.as_ref().is_some_and(|fault| fault.starts_with(OVERRIDE_FAULT_NAME)));
-        if let Some(fault) = report.describe_faults().next() {
-            return Err(Failure::Refused(format!("{fault}; resolve that first")));
-        }
-        let (report, ()) =
-            self.editor.edit_list(context, move |sources| Ok((sources.reset_to_feeds(overrides)?, ())))?;
-        self.refresh_decisions(false);
-        Ok(report)
-    }
-
-    /// Returns the report for the saved version. Just after a start it waits for the first poll.
-    pub fn read_report(&self) -> Result<FeedsReport, Failure> {
-        if !self.has_polled.load(Ordering::Acquire) {
-            self.poll_directory();
-        }
-        self.refresh_report()?;
-        Ok(self.get_report())
-    }
-
-    /// Returns the report of the last refresh.
-    pub fn get_report(&self) -> FeedsReport {
-        lock(&self.report).clone()
-    }
-
-    /// Follows a manual change, which may have ended a hold or an override, or with `may_add_faults` started one. If this
-    /// fails, the next poll does it.
-    pub fn refresh_decisions(&self, may_add_faults: bool) {
-        let report = self.get_report();
-        if may_add_faults
-            || !report.held_entries.is_empty()
-            || report.feeds.values().any(|feed| feed.overridden_count > 0)
-        {
-            let _ = self.refresh_report();
-        }
-    }
-
-    /// Rebuilds the report from the saved version, and logs the new faults and holds.
-    pub fn refresh_report(&self) -> Result<(), Failure> {
-        let (feeds, held_entries, override_counts) = self.editor.query_list(|sources| {
-            Ok((sources.catalog.feeds.clone(), sources.list_held_entries(), sources.count_overrides()?))
-        })?;
-        let mut report = FeedsReport { held_entries, ..FeedsReport::default() };
-        for (name, FeedState { entry_count, hold, columns, stamp, .. }) in feeds {
-            let modification_time = u64::try_from(stamp.modification_time.0).ok().filter(|time| *time > 0);
-            report
-                .feeds
-                .insert(name, FeedReport { entry_count, fault: hold, overridden_count: 0, columns, modification_time });
-        }
-        report.feeds.entry(FEED_DIRECTORY_NAME.into()).or_default();
-        for (name, fault) in lock(&self.file_faults).iter() {
-            report.feeds.entry(name.clone()).or_default().fault = Some(fault.clone());
-        }
-        for (name, count) in override_counts {
-            let subject = if name.is_some() { "of its entries" } else { "entries that no feed has" };
-            let feed = report.feeds.entry(name.unwrap_or(FEED_DIRECTORY_NAME.into())).or_default();
-            feed.overridden_count = count;
-            feed.fault.get_or_insert(format!(
-                "{OVERRIDE_FAULT_NAME}: a rollback or `publish` decides {count} {subject}, until the feeds agree or \
-                 `feeds reset` is run"
-            ));
-        }
-        let list_warnings = |report: &FeedsReport| -> BTreeSet<_> {
-            report.describe_faults().chain(report.held_entries.iter().map(|held| format!("held: {held}"))).collect()
-        };
-        let previous = std::mem::replace(&mut *lock(&self.report), report.clone());
-        for warning in list_warnings(&report).difference(&list_warnings(&previous)) {
-            tracing::warn!("{}", warning.escape_debug());
-        }
-        Ok(())
     }
 }

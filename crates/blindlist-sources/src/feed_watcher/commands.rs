@@ -1,0 +1,89 @@
+//! The commands that need the files of the directory: `feeds accept` and `feeds reset`.
+
+use std::io::ErrorKind;
+
+use blindlist_runtime::lock;
+
+use super::FeedWatcher;
+use super::report::OVERRIDE_FAULT_NAME;
+use crate::feed_settings::SETTINGS_FILE_NAME;
+use crate::{Contents, EditContext, Failure, FeedAction, FeedBatch, PublishReport, SizeOverrides};
+
+impl FeedWatcher {
+    /// Makes the present file of the feed `name` its contents, or removes the feed if it has no file. For
+    /// `feeds.toml` it does that with the settings.
+    pub fn accept_feed(&self, name: &str, context: EditContext) -> Result<PublishReport, Failure> {
+        let mut local = lock(&self.local_state);
+        let refuse = |cause: String| Failure::Refused(format!("feed {name}: {cause}"));
+        if !self.directory.has_path() {
+            return Err(refuse("this publisher runs without feed_directory; set it, and restart the publisher".into()));
+        }
+        let mut snapshot = self.take_snapshot(&mut local)?;
+        let settings = self.choose_settings(&local, &snapshot, name == SETTINGS_FILE_NAME);
+        let mut settings = settings.map_err(|error| refuse(error.to_string()))?;
+        if let Some(Err(error)) = settings.feeds.get(name) {
+            return Err(refuse(error.to_string()));
+        }
+        self.directory.add_downloads(&mut snapshot.listing, &mut settings.feeds);
+        let file = snapshot.listing.files.remove(name);
+        let file =
+            file.filter(|file| !file.as_ref().is_err_and(|error| error.kind() == ErrorKind::NotFound)).transpose();
+        let mut batch = FeedBatch::default();
+        batch.settings = settings.update;
+        match file.map_err(|error| refuse(error.to_string()))? {
+            Some(file) => {
+                let settings = settings.feeds.remove(name).and_then(Result::ok);
+                self.directory.debounce_file(&file, snapshot.listing_time);
+                let (parsed, contents) = self
+                    .directory
+                    .import_file(
+                        (name, &file),
+                        &settings.unwrap_or_default(),
+                        true,
+                        (snapshot.max_records, snapshot.unix_seconds),
+                    )
+                    .map_err(|refusal| refuse(refusal.cause))?;
+                batch.add_feed(name.to_owned(), FeedAction::Accept(parsed), contents);
+            }
+            None if snapshot.catalog.feeds.contains_key(name) => {
+                batch.add_feed(name.to_owned(), FeedAction::Remove, Contents::default());
+            }
+            None if name == SETTINGS_FILE_NAME => {}
+            None => {
+                return Err(refuse(format!(
+                    "no such feed; the feeds are {:?}",
+                    Vec::from_iter(snapshot.catalog.feeds.keys())
+                )));
+            }
+        }
+        let (report, mut refusals) = self.publish_batch(batch, context.clone())?;
+        refusals.remove(name).map_or(Ok(()), |cause| Err(refuse(cause.to_string())))?;
+        if !context.dry_run {
+            local.rejections.remove(name);
+            lock(&self.file_faults).remove(name);
+            self.refresh_report()?;
+        }
+        Ok(report)
+    }
+
+    /// Runs [`reset_to_feeds`](crate::Sources::reset_to_feeds), unless a feed has another fault than an override: the unattributed entries may
+    /// be those of a file that has never been imported.
+    pub fn reset_list(&self, context: EditContext, overrides: SizeOverrides) -> Result<PublishReport, Failure> {
+        if !context.dry_run {
+            if self.editor.get_term_start().is_none() {
+                // Only the leader knows the faults of its files.
+                self.take_over()?;
+            }
+            self.publish_changed_files()?;
+        }
+        let mut report = self.read_report()?;
+        report.feeds.retain(|_, feed| !feed.fault.as_ref().is_some_and(|fault| fault.starts_with(OVERRIDE_FAULT_NAME)));
+        if let Some(fault) = report.describe_faults().next() {
+            return Err(Failure::Refused(format!("{fault}; resolve that first")));
+        }
+        let (report, ()) =
+            self.editor.edit_list(context, move |sources| Ok((sources.reset_to_feeds(overrides)?, ())))?;
+        self.refresh_decisions(false);
+        Ok(report)
+    }
+}
