@@ -7,6 +7,7 @@
 // The state machines run on a real-time thread, which must not use channels.
 #![deny(clippy::disallowed_methods)]
 
+mod disk_stall;
 mod frontend;
 mod keys;
 mod operator_links;

@@ -8,10 +8,10 @@ use std::time::Duration;
 
 use blindlist_runtime::{Disk, Executor, Time, lock};
 
+use crate::disk_stall::{OperationCounts, StallTimer};
+
 /// Versions wait this long for a busy disk, and then continue from memory until it is idle.
 const MAX_WRITE_DELAY: Duration = Duration::from_secs(10);
-/// A disk that finishes no operation in this time has stalled.
-const STALL_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// A save or, without contents, a removal that has not reached the disk.
 struct Change {
@@ -26,13 +26,6 @@ struct Backlog {
     changes: Vec<Arc<Change>>,
     /// The files after those changes, once the directory has been listed.
     names: Option<BTreeSet<String>>,
-}
-
-/// The disk operations of one kind.
-#[derive(Default)]
-struct OperationCounts {
-    started: AtomicU64,
-    finished: AtomicU64,
 }
 
 struct Cache {
@@ -52,21 +45,7 @@ pub(super) struct CacheDisk {
     executor: Arc<dyn Executor>,
 }
 
-impl OperationCounts {
-    /// Returns the number of finished operations while one is unfinished.
-    fn get_position(&self) -> Option<u64> {
-        Some(self.finished.load(Ordering::Acquire)).filter(|&count| count < self.started.load(Ordering::Acquire))
-    }
-}
-
 impl Cache {
-    fn run_read<T>(&self, read: impl FnOnce(&dyn Disk) -> T) -> T {
-        self.reads.started.fetch_add(1, Ordering::Release);
-        let result = read(&*self.disk);
-        self.reads.finished.fetch_add(1, Ordering::Release);
-        result
-    }
-
     /// Returns whether `change` has reached the disk. A failed save stays in the backlog.
     fn write_change(&self, change: &Arc<Change>) -> bool {
         let result = match &change.contents {
@@ -125,10 +104,10 @@ impl CacheDisk {
         backlog.changes.push(Arc::new(Change { name: name.to_owned(), contents, has_failed: false.into() }));
         drop(backlog);
         let cache = Arc::clone(&self.cache);
-        cache.writes.started.fetch_add(1, Ordering::Release);
+        cache.writes.record_start();
         self.executor.submit_job(Box::new(move || {
             cache.write_next_change();
-            cache.writes.finished.fetch_add(1, Ordering::Release);
+            cache.writes.record_end();
         }));
         Ok(())
     }
@@ -158,7 +137,7 @@ impl Disk for CacheDisk {
         }
         let changes = backlog.changes.clone();
         drop(backlog);
-        let mut names = BTreeSet::from_iter(self.cache.run_read(|disk| disk.list_files())?);
+        let mut names = BTreeSet::from_iter(self.cache.reads.run_operation(|| self.cache.disk.list_files())?);
         for Change { name, contents, .. } in changes.iter().map(Arc::as_ref) {
             _ = if contents.is_some() { names.insert(name.clone()) } else { names.remove(name) };
         }
@@ -169,7 +148,7 @@ impl Disk for CacheDisk {
         let change = lock(&self.cache.backlog).changes.iter().find(|change| change.name == name).cloned();
         match change {
             Some(change) => change.contents.clone().ok_or(ErrorKind::NotFound.into()),
-            None => self.cache.run_read(|disk| disk.read_file(name)),
+            None => self.cache.reads.run_operation(|| self.cache.disk.read_file(name)),
         }
     }
 
@@ -202,8 +181,8 @@ impl Disk for CacheDisk {
 /// Measures for how long the operations of a [`CacheDisk`] have made no progress.
 #[derive(Default)]
 pub(super) struct StallDetector {
-    /// For reads and for writes, the number of finished ones, and since when the next has been awaited.
-    positions: [Option<(u64, Time)>; 2],
+    read_timer: StallTimer,
+    write_timer: StallTimer,
     /// Since when writes have been unfinished.
     busy_time: Option<Time>,
     /// Whether a read has stalled. It blocks the table's jobs, so the publisher cannot work.
@@ -213,14 +192,9 @@ pub(super) struct StallDetector {
 
 impl StallDetector {
     pub fn follow_disk(&mut self, CacheDisk { cache, .. }: &CacheDisk, now: Time) {
-        let positions = [cache.reads.get_position(), cache.writes.get_position()];
-        let [is_read_stalled, is_write_stalled] = std::array::from_fn(|index| {
-            let last = &mut self.positions[index];
-            last.take_if(|(position, _)| Some(*position) != positions[index]);
-            positions[index].is_some_and(|position| now - last.get_or_insert((position, now)).1 >= STALL_TIMEOUT)
-        });
-        (self.is_read_stalled, self.is_stalled) = (is_read_stalled, is_read_stalled || is_write_stalled);
-        self.busy_time = positions[1].map(|_| self.busy_time.unwrap_or(now));
+        self.is_read_stalled = self.read_timer.poll_stall(&cache.reads, now);
+        self.is_stalled = self.write_timer.poll_stall(&cache.writes, now) || self.is_read_stalled;
+        self.busy_time = cache.writes.get_position().map(|_| self.busy_time.unwrap_or(now));
         cache.is_overdue.store(self.busy_time.is_some_and(|time| now - time >= MAX_WRITE_DELAY), Ordering::Relaxed);
     }
 }

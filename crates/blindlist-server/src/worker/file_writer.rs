@@ -1,17 +1,14 @@
-//! The writes of a worker's table files, one at a time on the disk's executor. Nothing else waits for a stalled one.
+//! The loads and writes of a worker's table files, one at a time on the disk's executor. Nothing else waits for a stalled one.
 
 use std::io;
 use std::sync::Arc;
-use std::time::Duration;
 
 use blindlist_protocol::Manifest;
 use blindlist_runtime::{Executor, Task, Time};
 
-use super::table::Difference;
+use super::table::{Difference, VersionSlices};
 use super::table_files::{LoadResult, StoredTable, TableFiles};
-
-/// A write that has not ended after this time has stalled.
-const STALL_TIMEOUT: Duration = Duration::from_secs(30);
+use crate::disk_stall::{OperationCounts, STALL_TIMEOUT, StallTimer};
 
 /// The contents of one file.
 pub(super) enum FileContents {
@@ -27,32 +24,71 @@ pub(super) struct FileWriter {
     /// It yields what the files hold, unless it leaves a base incomplete.
     task: Option<Task<io::Result<Option<StoredTable>>>>,
     start_time: Time,
+    load_task: Option<Task<LoadResult>>,
+    /// Those on the disk of `files`. A load has no timeout as a whole, since its duration grows with the table.
+    operations: Arc<OperationCounts>,
+    load_timer: StallTimer,
+    has_load_stalled: bool,
     pub stored: Option<StoredTable>,
     pub error_count: u64,
 }
 
 impl FileWriter {
-    pub fn new(files: TableFiles, executor: Arc<dyn Executor>) -> Self {
-        Self { files, executor, task: None, start_time: Time::default(), stored: None, error_count: 0 }
+    pub fn new(files: TableFiles, operations: Arc<OperationCounts>, executor: Arc<dyn Executor>) -> Self {
+        let (task, start_time, load_task, load_timer, has_load_stalled, stored, error_count) = Default::default();
+        Self {
+            files,
+            executor,
+            task,
+            start_time,
+            load_task,
+            operations,
+            load_timer,
+            has_load_stalled,
+            stored,
+            error_count,
+        }
     }
 
     /// Runs `load` after the write in progress.
-    pub fn spawn_load(&self, load: impl FnOnce(&TableFiles) -> LoadResult + Send + 'static) -> Task<LoadResult> {
-        let files = self.files.clone();
-        Task::spawn(&*self.executor, move || load(&files))
+    pub fn start_load(&mut self, load: impl FnOnce(&TableFiles) -> LoadResult + Send + 'static) {
+        let (files, operations) = (self.files.clone(), Arc::clone(&self.operations));
+        // The wait for the executor is one more operation.
+        operations.record_start();
+        self.load_task = Some(Task::spawn(&*self.executor, move || {
+            operations.record_end();
+            load(&files)
+        }));
     }
 
-    pub fn report_error(&mut self, operation: &str, error: &io::Error) {
+    /// Returns whether a load runs that has not stalled, so that the table is not worth a download.
+    pub fn is_loading(&self) -> bool {
+        self.load_task.is_some() && !self.has_load_stalled
+    }
+
+    /// Collects the finished load, if any, and returns its table.
+    pub fn collect_table(&mut self, now: Time) -> Option<Arc<VersionSlices>> {
+        if self.is_loading() && self.load_timer.poll_stall(&self.operations, now) {
+            tracing::warn!("the disk has stalled during the load of the table; downloading it from the stores");
+            self.has_load_stalled = true;
+        }
+        let LoadResult { table, error } = Task::take_finished(&mut self.load_task)?;
+        error.inspect(|error| self.report_error("read", error));
+        (self.stored, self.has_load_stalled) = (table.as_ref().map(|&(_, stored)| stored), false);
+        table.map(|(version, _)| version)
+    }
+
+    fn report_error(&mut self, operation: &str, error: &io::Error) {
         tracing::warn!("cannot {operation} the files of the table: {error}");
         self.error_count += 1;
     }
 
     pub fn is_idle(&self) -> bool {
-        self.task.is_none()
+        self.task.is_none() && self.load_task.is_none()
     }
 
     pub fn is_stalled(&self, now: Time) -> bool {
-        !self.is_idle() && now - self.start_time > STALL_TIMEOUT
+        self.has_load_stalled || self.task.is_some() && now - self.start_time > STALL_TIMEOUT
     }
 
     /// Starts to write `contents`. The writer must be idle.

@@ -40,6 +40,7 @@ use self::file_writer::FileWriter;
 use self::slices::SliceSet;
 use self::table_files::TableFiles;
 use self::table_format::TableFormats;
+use crate::disk_stall::CountedDisk;
 use crate::keys::{KeyStatus, NodeKeys};
 use crate::operator_links::{OperatorLinks, Peer, list_batch_links};
 use crate::peer_errors::MalformedFrame;
@@ -69,7 +70,7 @@ pub struct WorkerReport {
     pub lane_backlog_bytes: u64,
     /// Failed reads and writes of the table's files.
     pub disk_error_count: u64,
-    /// Whether a write of those files has stalled. The worker keeps serving and patching.
+    /// Whether a load or write of those files has stalled. The worker continues with what the stores send.
     #[serde(default)]
     pub is_disk_stalled: bool,
     /// How often the table in memory did not match its manifest, so that the worker dropped it and loaded it again.
@@ -119,8 +120,10 @@ impl Worker {
         let layout = create_batch_layout(link_profile, settings)?;
         let formats = TableFormats::new(options.backend, Arc::clone(&trust), settings, worker_index);
         let specs = list_slice_specs(formats.get_max_layout(), settings, worker_index)?;
-        let files = TableFiles::new(resources.disk, &config.trust, settings, worker_index, formats);
-        let writer = FileWriter::new(files, resources.disk_executor);
+        let operations = Arc::default();
+        let disk = Arc::new(CountedDisk { disk: resources.disk, counts: Arc::clone(&operations) });
+        let files = TableFiles::new(disk, &config.trust, settings, worker_index, formats);
+        let writer = FileWriter::new(files, operations, resources.disk_executor);
         let mut worker = Self {
             keys,
             links: OperatorLinks::new(config, &secret, &trust, control_shape, resources.random, now)?,

@@ -65,7 +65,6 @@ pub(super) struct SliceSet {
     slice_transfer: Transfer,
     /// The newest saved version that a store has listed, or that the files have held.
     highest_version: VersionId,
-    load_task: Option<Task<LoadResult>>,
     build_task: Option<Task<BuildResult>>,
     pub maintenance: Maintenance,
     pub table_mismatch_count: u64,
@@ -73,7 +72,7 @@ pub(super) struct SliceSet {
 
 impl SliceSet {
     pub fn new(
-        writer: FileWriter,
+        mut writer: FileWriter,
         executor: Arc<dyn Executor>,
         trust: &Trust,
         settings: &OperatorSettings,
@@ -81,7 +80,7 @@ impl SliceSet {
         now: Time,
     ) -> Self {
         let source_trust = trust.clone();
-        let load_task = writer.spawn_load(move |source| {
+        writer.start_load(move |source| {
             let owner_error = source.save_owner().err();
             let seed_error = source.import_seed_file(&source_trust).err();
             let LoadResult { table, error } = source.load_table();
@@ -100,7 +99,6 @@ impl SliceSet {
             patch_transfer: Transfer::default(),
             slice_transfer: Transfer::default(),
             highest_version: VersionId::default(),
-            load_task: Some(load_task),
             build_task: None,
             table_mismatch_count: 0,
         }
@@ -166,7 +164,7 @@ impl SliceSet {
     pub fn advance_transfers(&mut self, now: Time) {
         self.assignments.expire_assignments(now, self.timeout);
         self.collect_results(now);
-        if self.load_task.is_some() {
+        if self.maintenance.writer.is_loading() {
             return;
         }
         let (live, assigned) = (self.assignments.get_live_versions(), self.assignments.get_assigned_versions());
@@ -287,16 +285,8 @@ impl SliceSet {
     }
 
     fn collect_results(&mut self, now: Time) {
-        if let Some(LoadResult { table, error }) = Task::take_finished(&mut self.load_task) {
-            error.inspect(|error| self.maintenance.writer.report_error("read", error));
-            self.maintenance.writer.stored = table.as_ref().map(|&(_, stored)| stored);
-            if let Some((version, _)) = table {
-                // A first version may be from a seed file that is never saved.
-                if version.has_parent() {
-                    self.record_saved_version(version.id);
-                }
-                self.held.insert_version(version);
-            }
+        if let Some(version) = self.maintenance.writer.collect_table(now) {
+            self.add_loaded_table(now, version);
         }
         match Task::take_finished(&mut self.build_task) {
             Some(BuildResult::Slice(label, slice)) => self.add_slice(*label, *slice),
@@ -325,6 +315,22 @@ impl SliceSet {
         }
     }
 
+    /// After a stall, the first table that is complete stays.
+    fn add_loaded_table(&mut self, now: Time, version: Arc<VersionSlices>) {
+        // A first version may be from a seed file that is never saved.
+        if version.has_parent() {
+            self.record_saved_version(version.id);
+        }
+        if !self.held.as_slice().is_empty() {
+            return drop_in_job(&*self.executor, version);
+        }
+        if let Some(partial) = self.partial.take() {
+            drop_in_job(&*self.executor, (partial, self.build_task.take()));
+            self.set_target(now, false, None);
+        }
+        self.held.insert_version(version);
+    }
+
     fn add_slice(&mut self, label: VersionLabel, slice: Slice) {
         self.slice_transfer.fetcher.set_target(None);
         let formats = &self.maintenance.writer.files.formats;
@@ -350,7 +356,7 @@ impl SliceSet {
         (self.table_mismatch_count, self.up_to_date_time) = (self.table_mismatch_count + 1, None);
         self.held.drop_table(table);
         if self.held.as_slice().is_empty() && !self.maintenance.writer.is_stalled(now) {
-            self.load_task = Some(self.maintenance.writer.spawn_load(|files| files.load_table()));
+            self.maintenance.writer.start_load(|files| files.load_table());
         }
     }
 }

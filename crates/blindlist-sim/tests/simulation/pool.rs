@@ -120,6 +120,32 @@ fn workers_with_stalled_disks_follow_every_version_and_report_the_stall() -> Tes
 }
 
 #[test]
+fn worker_whose_disk_stalls_during_its_load_gets_the_table_from_the_stores() -> TestResult {
+    let (mut simulation, workers) = start_three_workers(7)?;
+    let get_report = |simulation: &Simulation| simulation.cluster().get_worker_status(workers[0]).unwrap();
+    // The disk returns before, during and after the download.
+    for stall_ms in (30_000..31_500).step_by(250).chain([60_000]) {
+        let fault = simulation.start_fault(Fault::Hosts(workers[..1].to_vec(), HostFault::StalledDisk));
+        simulation.run_with_fault(crash_hosts(&workers[..1], DiskFault::Current), SECOND)?;
+        simulation.run_for(SECOND * stall_ms / 1000)?;
+        let report = get_report(&simulation);
+        assert!(stall_ms < 60_000 || report.is_caught_up && report.is_disk_stalled, "{report:?}");
+        simulation.end_fault(fault);
+        simulation.run_for(10 * SECOND)?;
+        let report = get_report(&simulation);
+        assert!(report.is_caught_up && !report.is_disk_stalled && report.disk_error_count == 0, "{report:?}");
+    }
+    // The files follow the downloaded table.
+    simulation.run_for(60 * SECOND)?;
+    let (recent_version, stores) = (simulation.get_saved_version() - 6, simulation.cluster().list_role(Role::Store));
+    simulation.start_fault(Fault::OneWayPartition(stores, workers[..1].to_vec()));
+    simulation.run_with_fault(crash_hosts(&workers[..1], DiskFault::Current), SECOND)?;
+    simulation.run_for(2 * SECOND)?;
+    assert!(get_report(&simulation).held_versions.iter().any(|&number| number >= recent_version));
+    simulation.finish()
+}
+
+#[test]
 fn workers_leave_and_join_while_nodes_reload_in_any_order() -> TestResult {
     let mut simulation = start_with_updates(6, create_pool_parameters())?;
     simulation.allow_refusals(false);

@@ -194,7 +194,7 @@ fn large_update_gets_a_copy_until_the_clients_have_left_the_base() {
     held.remove(1);
     let (executor, mut now) = (Arc::new(InlineExecutor), Time::default());
     let mut maintenance =
-        Maintenance::new(FileWriter::new(fixture.files.clone(), executor.clone()), executor, 1.0, now);
+        Maintenance::new(FileWriter::new(fixture.files.clone(), Arc::default(), executor.clone()), executor, 1.0, now);
     // Returns the base, and whether the new version has a copy, after three seconds with `key_counts` in each tick.
     let mut run_ticks = |key_counts: [u64; 2], has_spare_table| {
         for _ in 0..30 {
@@ -272,7 +272,7 @@ fn check_withdrawal_and_reload(fixture: Fixture, create_fault: fn(u32) -> TableD
     fixture.save_table(&fixture.create_table().table);
     let (trust, id) = (Trust::new(&fixture.deployment.trust).unwrap(), fixture.manifest.compute_id());
     let (settings, mut now) = (&fixture.deployment.topologies[0].settings, Time::default());
-    let writer = FileWriter::new(fixture.files.clone(), Arc::new(InlineExecutor));
+    let writer = FileWriter::new(fixture.files.clone(), Arc::default(), Arc::new(InlineExecutor));
     let mut slices = SliceSet::new(writer, Arc::new(InlineExecutor), &trust, settings, 0.5, now);
     let mut run_tick = |slices: &mut SliceSet| {
         now += Duration::from_millis(100);
