@@ -2,9 +2,7 @@
 
 const HOST_NAME = "org.blindlist.agent";
 const HEARTBEAT_INTERVAL_MS = 1000;
-/** An agent that ignores this many heartbeats has hung. A count does not expire while the browser is suspended. */
-const MAX_MISSED_HEARTBEATS = 5;
-/** During an outage the agent may queue a check for minutes. One without a prefilter match ends after this many. */
+/** During an outage the agent may queue a check for minutes. One without a match ends after this many responses. */
 const MAX_OUTAGE_HEARTBEATS = 3;
 const RECONNECT_INTERVAL_MS = 5000;
 /** The agent refuses a longer URL. */
@@ -20,6 +18,9 @@ const UNAVAILABLE_STATUS = { protection: { state: "off", cause: "agent_unavailab
 /** @type {Set<(status: AgentStatus) => void>} Each is called at every change of the protection or the version. */
 export const statusListeners = new Set();
 
+/** @param {string} code @param {string} [cause] @returns {Verdict} */
+const createRefusal = (code, cause) => ({ status: "refused", code, reason: `${code}: ${cause}` });
+
 class Connection {
   /** @type {chrome.runtime.Port | undefined} */
   #port;
@@ -33,15 +34,22 @@ class Connection {
   #batch = [];
   #batchEndMs = 0;
   #nextId = 0;
-  #missedHeartbeatCount = 0;
-  #isBrowserBusy = false;
+  /** @type {number | undefined} Set while a heartbeat is unanswered: the checks with a lower ID precede it. */
+  #heartbeatId;
+  /** @type {Verdict | undefined} Set from the relay's `silence` until the agent's next event. */
+  #silenceRefusal;
   /** Set by the agent's first message. */
   #lookupTimeMs = NaN;
   #status = UNAVAILABLE_STATUS;
 
-  /** @param {(status: AgentStatus) => void} onStatus */
-  constructor(onStatus = () => {}) {
-    this.onStatus = onStatus;
+  /** @param {boolean} isForNavigations */
+  constructor(isForNavigations) {
+    this.isForNavigations = isForNavigations;
+  }
+
+  /** @param {AgentStatus} status */
+  #reportStatus(status) {
+    if (this.isForNavigations) statusListeners.forEach((listener) => listener(status));
   }
 
   openPort() {
@@ -84,6 +92,7 @@ class Connection {
 
   /** @param {Check} check */
   submitCheck(check) {
+    if (this.#silenceRefusal && !this.isForNavigations) return this.#finishCheck(check, this.#silenceRefusal);
     const [id, caller] = [this.#nextId++, this.#callers.get(check.caller) ?? { sentCount: 0, deferred: [] }];
     caller.sentCount++;
     this.#callers.set(check.caller, caller);
@@ -100,35 +109,56 @@ class Connection {
         .forEach((check) => this.#finishCheck(check, { status: "refused", code: "cancelled" }));
       caller.deferred = caller.deferred.filter((check) => !isCancelled(check));
     }
-    this.#checks.forEach((check, id) => isCancelled(check) && this.#postMessage({ command: "cancel", id }));
+    for (const [id, check] of this.#checks) {
+      if (!isCancelled(check)) continue;
+      // Each check is cancelled once, however long its result takes.
+      check.tabId = undefined;
+      this.#postMessage({ command: "cancel", id });
+    }
   }
 
-  /** The timeout measures the agent's silence and not the age of a check, since a page can create a backlog. */
+  /** The relay times the response. A page can starve the browser, so no time that is measured here decides a check. */
   #sendHeartbeat() {
     if (this.#checks.size === 0) return void (this.#heartbeatTimer = void clearInterval(this.#heartbeatTimer));
-    // The browser's main process carries the agent's messages, so a time in which it answers nothing does not count.
-    if (this.#isBrowserBusy) return;
-    this.#isBrowserBusy = true;
-    void chrome.runtime.getPlatformInfo().finally(() => (this.#isBrowserBusy = false));
-    if (this.#missedHeartbeatCount++ === MAX_MISSED_HEARTBEATS) {
-      return this.#closePort("agent_timeout", `no response within ${MAX_MISSED_HEARTBEATS * HEARTBEAT_INTERVAL_MS} ms`);
-    }
+    if (this.#heartbeatId !== undefined) return;
+    this.#heartbeatId = this.#nextId;
     this.requestStatus();
-    const { protection } = this.#status;
-    if (protection.state === "protected" || this.#missedHeartbeatCount > 1 || this.#status === UNAVAILABLE_STATUS)
-      return;
-    for (const check of this.#checks.values()) {
-      if (check.verdict || ++check.heartbeatCount <= MAX_OUTAGE_HEARTBEATS) continue;
-      check.resolve({ status: "refused", code: "timeout", reason: `timeout: ${protection.cause}`, protection });
+  }
+
+  /** The agent reads in order, so it has started every check that precedes an answered heartbeat. @param {AgentStatus} status */
+  #handleStatus(status) {
+    const [{ protection }, heartbeatId] = [status, this.#heartbeatId ?? 0];
+    this.#heartbeatId = undefined;
+    this.#reportStatus((this.#status = status));
+    if (protection.state === "protected") return;
+    for (const [id, check] of this.#checks) {
+      if (id >= heartbeatId || check.verdict || ++check.heartbeatCount <= MAX_OUTAGE_HEARTBEATS) continue;
+      check.resolve({ ...createRefusal("timeout", protection.cause), protection });
     }
+  }
+
+  /** Navigations stay held, and continue if the agent resumes. @param {string} cause */
+  #handleSilence(cause) {
+    const refusal = (this.#silenceRefusal = createRefusal("agent_timeout", cause));
+    if (!this.isForNavigations) return this.#refuseChecks(refusal);
+    this.#reportStatus(UNAVAILABLE_STATUS);
+    for (const { verdict, onUpdate } of this.#listChecks()) {
+      if (verdict?.status === "listed") continue;
+      onUpdate({ ...refusal, isPending: true, suspected: Boolean(verdict), threat_type: verdict?.threat_type });
+    }
+  }
+
+  #listChecks() {
+    return [...this.#checks.values(), ...[...this.#callers.values()].flatMap(({ deferred }) => deferred)];
   }
 
   /** @param {AgentEvent} event */
   #handleEvent(event) {
-    this.#missedHeartbeatCount = 0;
-    if (event.event === "hello") return void (this.#lookupTimeMs = event.lookup_time_ms);
-    if (event.event === "status") return this.onStatus((this.#status = event));
+    if (event.event === "silence") return this.#handleSilence(event.message);
     if (event.event === "error") return this.#handleLoss(event.message);
+    this.#silenceRefusal = undefined;
+    if (event.event === "hello") return void (this.#lookupTimeMs = event.lookup_time_ms);
+    if (event.event === "status") return this.#handleStatus(event);
     const check = this.#checks.get(event.id);
     if (!check) return;
     if (event.event === "result") return this.#handleResult(event.id, check, event);
@@ -139,7 +169,7 @@ class Connection {
       check.resolve(check.verdict);
     } else {
       const lookup = { endTimeMs: Date.now() + this.#lookupTimeMs, durationMs: this.#lookupTimeMs };
-      check.verdict = { status: "suspected", threat_type, lookup };
+      check.verdict = { status: "suspected", threat_type, lookup, isPending: true };
     }
     check.onUpdate(check.verdict);
   }
@@ -168,25 +198,24 @@ class Connection {
 
   /** An agent that has never responded is not running, which no page can cause. @param {string} cause */
   #handleLoss(cause) {
-    this.#closePort(Number.isNaN(this.#lookupTimeMs) ? "agent_unavailable" : "connection_lost", cause);
+    const code = Number.isNaN(this.#lookupTimeMs) && !this.#silenceRefusal ? "agent_unavailable" : "connection_lost";
+    this.#port?.disconnect();
+    [this.#batch, this.#lookupTimeMs] = [[], NaN];
+    this.#port = this.#heartbeatId = this.#silenceRefusal = undefined;
+    this.#reportStatus((this.#status = UNAVAILABLE_STATUS));
+    this.#refuseChecks(createRefusal(code, cause));
   }
 
-  /** @param {string} code @param {string} cause */
-  #closePort(code, cause) {
-    this.#port?.disconnect();
-    this.#batch = [];
-    [this.#port, this.#lookupTimeMs, this.#missedHeartbeatCount] = [undefined, NaN, 0];
-    this.onStatus((this.#status = UNAVAILABLE_STATUS));
-    const checks = [...this.#checks.values(), ...[...this.#callers.values()].flatMap(({ deferred }) => deferred)];
-    checks.forEach((check) => this.#finishCheck(check, { status: "refused", code, reason: `${code}: ${cause}` }));
+  /** @param {Verdict} refusal */
+  #refuseChecks(refusal) {
+    this.#listChecks().forEach((check) => this.#finishCheck(check, refusal));
     this.#checks.clear();
     this.#callers.clear();
   }
 }
 
 // The agent stops reading from a connection with a large backlog, so navigations have their own.
-const navigationConnection = new Connection((status) => statusListeners.forEach((listener) => listener(status)));
-const resourceConnection = new Connection();
+const [navigationConnection, resourceConnection] = [new Connection(true), new Connection(false)];
 const connections = [navigationConnection, resourceConnection];
 
 /** @param {(check: Check) => boolean} isCancelled */
@@ -201,7 +230,7 @@ export function connectAgent() {
 /**
  * Returns the verdict for `url`. Every failure is a refusal.
  * @param {string} url @param {Caller} caller
- * @param {Check["onUpdate"]} onUpdate Called at a prefilter match, at a verified decision, and with that one's record.
+ * @param {Check["onUpdate"]} onUpdate Called with each pending verdict, at a verified decision, and with that one's record.
  * @param {number} [tabId] That of the held request, for `cancelChecks`.
  * @returns {Promise<Verdict>}
  */

@@ -56,8 +56,10 @@ async function checkDocument(tabId, url, caller) {
   await policyLoaded;
   const isFalseMatch = releases.get(url)?.isFalseMatch || falseMatchUrls.get(tabId) === url;
   const warning = new Warning(tabId, { url, followsDocument: true });
-  const showSuspicion = () => isFalseMatch || hasException(tabId, url) || warning.openSeparateTab();
-  const verdict = await warning.waitForVerdict(caller, showSuspicion);
+  const verdict = await warning.waitForVerdict(caller, ({ status }) => {
+    if (status !== "suspected") warning.stopWaiting();
+    else if (!isFalseMatch && !hasException(tabId, url)) void warning.openSeparateTab();
+  });
   const tab = await findTabAtOrigin(tabId, url);
   if (tab?.url === url) showVerdict(tabId, verdict);
   if (tab && verdict.status === "not_listed" && (verdict.suspected || isFalseMatch)) falseMatchUrls.set(tabId, url);

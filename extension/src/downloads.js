@@ -12,10 +12,11 @@ async function checkHop(url, cancelDownload) {
   if (isAccepted || !/^https?:/.test(url)) return false;
   const warning = new Warning(NO_TAB_ID, { url });
   // Chromium holds a download for only 15 s, which can be less than a lookup.
-  const verdict = await warning.waitForVerdict(
-    caller,
-    () => isFalseMatch || (cancelDownload(), warning.openSeparateTab()),
-  );
+  const verdict = await warning.waitForVerdict(caller, ({ status }) => {
+    if (isFalseMatch && status === "suspected") return;
+    cancelDownload();
+    void warning.openSeparateTab();
+  });
   const isHopBlocked = isBlocked(verdict, NO_TAB_ID, url, false);
   if (isHopBlocked) cancelDownload();
   else if (verdict.suspected) releases.set(url, { caller, isFalseMatch: true });

@@ -56,7 +56,9 @@ async function decideRequest(request, canRedirect) {
     cancelChecks((check) => check.tabId === tabId && check.caller.startsWith(UNKNOWN_SOURCE_PREFIX));
   const warning = new Warning(tabId, { url, isSubmission: method !== "GET" });
   heldNavigations.set(requestId, warning);
-  const verdict = await warning.waitForVerdict(caller, () => warning.openSeparateTab());
+  const verdict = await warning.waitForVerdict(caller, (pendingVerdict) =>
+    isBlocked(pendingVerdict, tabId, url, true) ? warning.openSeparateTab() : warning.stopWaiting(),
+  );
   heldNavigations.delete(requestId);
   if (!isBlocked(verdict, tabId, url, true)) {
     warning.closeSeparateTab();

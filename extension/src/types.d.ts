@@ -14,6 +14,8 @@ interface Verdict {
   matches?: Match[];
   code?: string;
   reason?: string;
+  /** Whether the check continues, as it does with `suspected`, and for a navigation after `agent_timeout`. */
+  isPending?: boolean;
   /** Whether the prefilter has matched. */
   suspected?: boolean;
   /** The prefilter's threat type. */
@@ -41,7 +43,8 @@ type AgentEvent =
   | ({ event: "status" } & AgentStatus)
   | ({ event: "suspected"; id: number; version?: number } & Partial<Match>)
   | ({ event: "result"; id: number } & Verdict)
-  | { event: "error"; message: string };
+  | { event: "error"; message: string }
+  | { event: "silence"; message: string };
 
 /** Each caller has its own cache and queue share in the agent. */
 interface Caller {
@@ -56,7 +59,7 @@ interface Check {
   tabId?: number;
   resolve: (verdict: Verdict) => void;
   onUpdate: (verdict: Verdict) => void;
-  /** The latest provisional verdict or verified decision. */
+  /** The agent's latest `suspected` or verified decision. */
   verdict?: Verdict;
   heartbeatCount: number;
 }

@@ -36,7 +36,8 @@ export function getSeverity({ status, suspected, verified_threat_type }) {
 }
 
 /** Returns a title and an explanation. @param {Verdict} verdict */
-export function describeVerdict({ status, matches, code, suspected, protection, threat_type, verified_threat_type }) {
+export function describeVerdict(verdict) {
+  const { status, matches, code, suspected, protection, threat_type, verified_threat_type, isPending } = verdict;
   if (status === "not_listed") return ["Not listed", "This page is not on the blocklist."];
   const threatType = matches?.[0]?.threat_type ?? verified_threat_type ?? threat_type ?? "other";
   const [title, provisionalTitle, explanation] = THREATS[threatType] ?? THREATS.other;
@@ -50,10 +51,8 @@ export function describeVerdict({ status, matches, code, suspected, protection, 
   }
   if (suspected) return ["This site is probably dangerous", `${suspicion}, but no confirmation came.`];
   if (code === "agent_timeout" || code === "connection_lost") {
-    return [
-      "The Blindlist agent did not answer",
-      "The page may or may not be listed. If this repeats, restart the agent.",
-    ];
+    const remedy = isPending ? "It is checked when the agent answers. If this lasts" : "If this repeats";
+    return ["The Blindlist agent did not answer", `The page may or may not be listed. ${remedy}, restart the agent.`];
   }
   if (code === "agent_unavailable") {
     return ["The Blindlist agent is not reachable", "Pages are not checked until the agent is running and registered."];

@@ -11,7 +11,7 @@ let state = history.state;
 const port = chrome.runtime.connect({ name: location.search.slice(1) });
 const isSeparate = location.search.endsWith("&separate");
 const ownTabId = chrome.tabs.getCurrent().then((tab) => tab?.id ?? -1);
-const isPending = () => isSeparate && state?.verdict.status === "suspected";
+const isPending = () => isSeparate && Boolean(state?.verdict.isPending);
 
 async function leaveWarning() {
   const stepCount = state?.followsDocument ? 2 : 1;
@@ -45,6 +45,7 @@ function renderProgress() {
 function renderState({ url, verdict, isSubmission }) {
   renderVerdict(verdict, url);
   renderProgress();
+  getElement("retry").hidden = isPending();
   const returnsToForm = isSubmission && !isPending();
   getElement("proceed").textContent = returnsToForm
     ? "Allow this site and return to the form"

@@ -53,19 +53,27 @@ export class Warning {
     this.state = { ...state, verdict: { status: "not_listed" } };
   }
 
-  /** Returns the final verdict, or the provisional one if the user chooses first. @param {Caller} caller @param {() => void} onSuspected */
-  async waitForVerdict(caller, onSuspected) {
+  /**
+   * Returns the final verdict, or a pending one that the user has accepted or left.
+   * @param {Caller} caller @param {(verdict: Verdict) => void} onPending
+   */
+  async waitForVerdict(caller, onPending) {
     let isDecided = false;
     const onUpdate = (/** @type {Verdict} */ verdict) => {
+      if (isDecided && verdict.isPending) return;
       this.state.verdict = verdict;
-      if (verdict.status === "suspected") onSuspected();
-      else if (isDecided) this.#updatePages();
+      if (isDecided) this.#updatePages();
+      else if (verdict.isPending) onPending(verdict);
     };
     const result = checkUrl(this.state.url, caller, onUpdate, this.state.followsDocument ? undefined : this.tabId);
     const verdict = await Promise.race([result, this.#choice.promise]);
     isDecided = true;
-    if (this.state.verdict.status !== "listed") this.state.verdict = verdict;
+    if (this.state.verdict.status !== "listed") this.state.verdict = { ...verdict, isPending: false };
     return verdict;
+  }
+
+  stopWaiting() {
+    this.#choice.resolve(this.state.verdict);
   }
 
   #updatePages() {
@@ -86,7 +94,7 @@ export class Warning {
     port.onMessage.addListener(async (/** @type {"proceed" | "leave"} */ choice) => {
       if (choice === "proceed") await addException(this.tabId, this.state.url, this.state.verdict);
       else this.state.isLeaving = true;
-      this.#choice.resolve(this.state.verdict);
+      this.stopWaiting();
     });
     this.#sendState(port);
   }

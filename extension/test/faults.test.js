@@ -13,6 +13,7 @@ import {
   clickLink,
   cluster,
   createFalseMatchHost,
+  createPageUrl,
   evaluateInExtension,
   expectNoRequest,
   listFiles,
@@ -163,15 +164,56 @@ describe("faults", () => {
     expectNoRequest("toolbar.test");
   });
 
-  it("blocks while the agent hangs, and checks again on request", async () => {
+  it("holds a POST and a listed page while the agent hangs, and continues both when it answers", async () => {
+    const url = "https://unlisted.test/";
+    const formTabId = await openPage(createPageUrl("https://form.test/", `<form method=post action=${url}>`));
+    const linkTabId = await openPage("https://site.test/");
+    await cluster.pauseNodesDuring("agent", async () => {
+      await runScript(formTabId, "document.forms[0].submit()");
+      await saveScreenshot("refused", await waitForWarning("refused", /^(?![^]*Check again)[^]*did not answer/));
+      await clickLink(linkTabId, LISTED_URL);
+      await waitUntil("two warnings show", async () => (await listWarnings()).length === 2);
+      ["unlisted.test", "phishing.test"].forEach(expectNoRequest);
+    });
+    await waitForPage(formTabId, url);
+    assert.equal(await waitForWarning("listed"), linkTabId);
+    assert.deepEqual(
+      site.findRequests("unlisted.test").map(({ method }) => method),
+      ["POST"],
+    );
+    expectNoRequest("phishing.test");
+  });
+
+  it("fails a subresource while the agent hangs, and opens only a host that the user accepts", async () => {
     const tabId = await openPage("https://site.test/");
     await cluster.pauseNodesDuring("agent", async () => {
+      assert.equal(await browser.evaluateScript(tabId, `fetch("${LISTED_URL}").catch(() => "blocked")`), "blocked");
       await clickLink(tabId, "https://unlisted.test/");
-      await saveScreenshot("refused", await waitForWarning("refused", /did not answer/));
-      expectNoRequest("unlisted.test");
+      await clickButton(await waitForWarning("refused", /did not answer/), "proceed");
+      await waitForPage(tabId, "https://unlisted.test/");
+      await clickLink(tabId, "/next");
+      await waitForPage(tabId, "https://unlisted.test/next");
+      await waitForNoWarning();
     });
-    await clickButton(tabId, "retry");
-    await waitForPage(tabId, "https://unlisted.test/");
+    expectNoRequest("phishing.test");
+  });
+
+  it("releases no listed request in an outage because of the time before the agent has read it", async () => {
+    const tabId = await openPage("https://site.test/");
+    const protection = { state: "degraded", cause: "lookups_failing" };
+    proxy.mapEvent = (event) => [event.event === "status" ? { ...event, protection } : event];
+    // These heartbeats make the extension learn the state.
+    proxy.pauseLookups();
+    await browser.evaluateScript(tabId, `void fetch("https://${createFalseMatchHost()}/")`);
+    await sleep(2500);
+    // As in a backlog, the agent sends other events while the request waits.
+    await proxy.withholdRequestsDuring({ event: "result", id: -1 }, async () => {
+      await browser.evaluateScript(tabId, `void (self.result = fetch("${LISTED_URL}").catch(() => "blocked"))`);
+      await sleep(7000);
+    });
+    proxy.resumeLookups();
+    assert.equal(await browser.evaluateScript(tabId, "self.result"), "blocked");
+    expectNoRequest("phishing.test");
   });
 
   it("blocks a suspected URL whose connection to the agent is lost", async () => {

@@ -93,6 +93,7 @@ export class AgentProxy {
   /** Replaces an event by any number of events. */
   mapEvent = (event) => [event];
   #sockets = new Set();
+  #relays = new Set();
   /** The withheld writes, while lookups are paused. */
   #delayedWrites;
 
@@ -111,6 +112,7 @@ export class AgentProxy {
       createInterface(socket)
         .on("error", () => {})
         .on("line", (line) => handleMessage(JSON.parse(line)));
+    this.#relays.add(relay.on("close", () => this.#relays.delete(relay)));
     relay.pipe(agent);
     readMessages(relay, ({ url, caller }) => url && this.checks.push({ url: url.slice(0, 200), caller }));
     readMessages(agent, (event) => {
@@ -129,6 +131,16 @@ export class AgentProxy {
   resumeLookups() {
     this.#delayedWrites?.forEach((writeEvent) => writeEvent());
     this.#delayedWrites = undefined;
+  }
+
+  /** Runs `body` while the agent receives nothing, and each relay receives `event` continuously. */
+  async withholdRequestsDuring(event, body) {
+    this.#relays.forEach((relay) => relay.pause());
+    const timer = setInterval(() => this.#relays.forEach((relay) => relay.write(`${JSON.stringify(event)}\n`)), 100);
+    await body().finally(() => {
+      clearInterval(timer);
+      this.#relays.forEach((relay) => relay.resume());
+    });
   }
 
   closeConnections() {

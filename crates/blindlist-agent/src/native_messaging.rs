@@ -1,18 +1,21 @@
 //! The relay between a browser's native messaging and the agent's Unix socket.
 //!
 //! Both carry the messages of [`blindlist_api::agent_api`]; a frame of the browser has its size and an array of them.
+//! The relay adds the event `silence`. It measures that at the socket, where the browser's own delays do not count.
 
 use std::io::{self, BufRead, BufReader, Read, Write};
 use std::net::{IpAddr, Shutdown};
 use std::os::unix::net::UnixStream;
 use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
 use std::time::Duration;
 
 use blindlist_api::agent_api::{Command, Event, Request};
 use blindlist_api::local_socket::{connect_socket, read_message, write_message};
 use serde::{Deserialize, Serialize};
-use serde_json::Value;
+use serde_json::{Value, json};
 
 /// Fits the browser's longest URL, 2 MiB, with JSON escapes.
 const MAX_FRAME_SIZE: u32 = 8 << 20;
@@ -22,6 +25,49 @@ const MAX_STRING_SIZE: usize = 1024;
 const EVENT_BUFFER_SIZE: usize = 64 << 10;
 /// The time in which further events can join a frame. A frame costs the browser far more than an event.
 const BATCH_DELAY: Duration = Duration::from_micros(200);
+const READ_TIMEOUT: Duration = Duration::from_secs(1);
+/// An agent has hung after this many consecutive read timeouts. A suspension of the relay counts as at most one.
+const MAX_TIMEOUT_COUNT: u32 = 5;
+
+/// What a running agent does at once. A check is not among that, since it can wait for lookups.
+#[derive(Default)]
+struct PendingWork {
+    /// A `watch_status` has no response yet.
+    is_status_requested: AtomicBool,
+    /// A write is in progress, behind which a `watch_status` could wait.
+    is_writing: AtomicBool,
+}
+
+impl PendingWork {
+    fn is_empty(&self) -> bool {
+        !self.is_status_requested.load(Ordering::SeqCst) && !self.is_writing.load(Ordering::SeqCst)
+    }
+}
+
+/// Reads from the agent, and writes `silence` to `output` at each read timeout while the agent hangs.
+struct MonitoredReader<'a, R, W> {
+    input: R,
+    output: W,
+    pending_work: &'a PendingWork,
+}
+
+impl<R: Read, W: Write> Read for MonitoredReader<'_, R, W> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        let mut timeout_count = 0;
+        loop {
+            match self.input.read(buffer) {
+                Err(error) if error.kind() == io::ErrorKind::Interrupted => continue,
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
+                result => return result,
+            }
+            timeout_count = if self.pending_work.is_empty() { 0 } else { timeout_count + 1 };
+            if timeout_count >= MAX_TIMEOUT_COUNT {
+                let message = format!("no response within {:?}", MAX_TIMEOUT_COUNT * READ_TIMEOUT);
+                write_frame(&mut self.output, &[json!({"event": "silence", "message": message})])?;
+            }
+        }
+    }
+}
 
 #[derive(Serialize, Deserialize)]
 #[serde(untagged)]
@@ -34,35 +80,44 @@ enum ExtensionMessage {
 pub fn relay_messages(api_socket: &Path) -> io::Result<()> {
     let mut output = io::stdout().lock();
     let result = connect_socket(api_socket).and_then(|stream| {
-        let request_stream = stream.try_clone()?;
+        let pending_work = Arc::new(PendingWork::default());
+        let (request_stream, request_work) = (stream.try_clone()?, Arc::clone(&pending_work));
         thread::Builder::new().name("requests".into()).spawn(move || {
             // The shutdown ends the other direction, and the extension refuses its unanswered checks.
-            let _ = relay_requests(io::stdin().lock(), &request_stream);
+            let _ = relay_requests(io::stdin().lock(), &request_stream, &request_work);
             request_stream.shutdown(Shutdown::Both)
         })?;
-        relay_events(&stream, &mut output)
+        relay_events(&stream, &mut output, &pending_work)
     });
     result.or_else(|error| {
         write_frame(&mut output, &[Event::Error { message: format!("the agent is not running: {error}") }])
     })
 }
 
-fn relay_requests(mut input: impl BufRead, mut stream: &UnixStream) -> io::Result<()> {
+fn relay_requests(mut input: impl BufRead, mut stream: &UnixStream, pending_work: &PendingWork) -> io::Result<()> {
     while !input.fill_buf()?.is_empty() {
         let mut lines = Vec::new();
         for mut message in read_frame(&mut input)? {
-            if let ExtensionMessage::Check(Request { caller, .. }) = &mut message {
-                *caller = get_site(caller).to_owned();
+            match &mut message {
+                ExtensionMessage::Check(Request { caller, .. }) => *caller = get_site(caller).to_owned(),
+                ExtensionMessage::Command(Command::WatchStatus) => {
+                    pending_work.is_status_requested.store(true, Ordering::SeqCst);
+                }
+                ExtensionMessage::Command(Command::Cancel { .. }) => {}
             }
             write_message(&mut lines, &message)?;
         }
+        pending_work.is_writing.store(true, Ordering::SeqCst);
         stream.write_all(&lines)?;
+        pending_work.is_writing.store(false, Ordering::SeqCst);
     }
     Ok(())
 }
 
-fn relay_events(stream: &UnixStream, output: &mut impl Write) -> io::Result<()> {
-    let mut reader = BufReader::with_capacity(EVENT_BUFFER_SIZE, stream);
+fn relay_events(stream: &UnixStream, output: impl Write, pending_work: &PendingWork) -> io::Result<()> {
+    stream.set_read_timeout(Some(READ_TIMEOUT))?;
+    let mut reader =
+        BufReader::with_capacity(EVENT_BUFFER_SIZE, MonitoredReader { input: stream, output, pending_work });
     while let Some(event) = read_message::<Value>(&mut reader)? {
         let mut events = vec![event];
         thread::sleep(BATCH_DELAY);
@@ -72,8 +127,11 @@ fn relay_events(stream: &UnixStream, output: &mut impl Write) -> io::Result<()> 
         while reader.buffer().contains(&b'\n') {
             events.extend(read_message::<Value>(&mut reader)?);
         }
+        if events.iter().any(|event| event["event"] == "status") {
+            pending_work.is_status_requested.store(false, Ordering::SeqCst);
+        }
         events.iter_mut().for_each(truncate_strings);
-        write_frame(output, &events)?;
+        write_frame(&mut reader.get_mut().output, &events)?;
     }
     Ok(())
 }
@@ -130,7 +188,7 @@ mod tests {
         for (caller, expected) in cases {
             let (stream, peer) = UnixStream::pair().unwrap();
             let frame = encode_frame(&format!(r#"[{{"id":1,"url":"a.test","caller":"{caller}"}}]"#));
-            relay_requests(frame.as_slice(), &stream).unwrap();
+            relay_requests(frame.as_slice(), &stream, &PendingWork::default()).unwrap();
             let request: Request = read_message(&mut BufReader::new(peer)).unwrap().unwrap();
             assert_eq!(request.caller, expected);
         }
@@ -139,11 +197,11 @@ mod tests {
     #[test]
     fn queued_events_share_frames_in_their_order_and_below_the_limit_of_the_browser() {
         let (stream, mut peer) = UnixStream::pair().unwrap();
-        let expected = Vec::from_iter((0..3000).map(|id| serde_json::json!({"id": id, "event": "suspected"})));
+        let expected = Vec::from_iter((0..3000).map(|id| json!({"id": id, "event": "suspected"})));
         peer.write_all(String::from_iter(expected.iter().map(|event| format!("{event}\n"))).as_bytes()).unwrap();
         drop(peer);
         let (mut output, mut frames) = (Vec::new(), Vec::<Vec<Value>>::new());
-        relay_events(&stream, &mut output).unwrap();
+        relay_events(&stream, &mut output, &PendingWork::default()).unwrap();
         let mut remainder = output.as_slice();
         while let Some((header, rest)) = remainder.split_first_chunk() {
             let body;
@@ -153,6 +211,53 @@ mod tests {
         }
         assert!(frames.len() < 10, "{} frames", frames.len());
         assert_eq!(frames.concat(), expected);
+    }
+
+    /// Fails with a timeout `self.0` times, and then ends.
+    struct TimeoutReader(u32);
+
+    impl Read for TimeoutReader {
+        fn read(&mut self, _: &mut [u8]) -> io::Result<usize> {
+            let Some(timeout_count) = self.0.checked_sub(1) else { return Ok(0) };
+            self.0 = timeout_count;
+            Err(io::ErrorKind::WouldBlock.into())
+        }
+    }
+
+    fn count_silence_events(pending_work: &PendingWork, timeout_count: u32) -> usize {
+        let mut reader = MonitoredReader { input: TimeoutReader(timeout_count), output: Vec::new(), pending_work };
+        assert_eq!(reader.read(&mut [0]).unwrap(), 0);
+        String::from_utf8_lossy(&reader.output).matches("silence").count()
+    }
+
+    #[test]
+    fn silence_counts_only_between_a_forwarded_status_request_and_its_response() {
+        let ((stream, mut peer), pending_work) = (UnixStream::pair().unwrap(), PendingWork::default());
+        let send_frame = |body| relay_requests(encode_frame(body).as_slice(), &stream, &pending_work).unwrap();
+        send_frame(r#"[{"id":1,"url":"a.test"}]"#);
+        assert_eq!(count_silence_events(&pending_work, 100), 0);
+        send_frame(r#"[{"command":"watch_status"}]"#);
+        assert_eq!(count_silence_events(&pending_work, MAX_TIMEOUT_COUNT - 1), 0);
+        assert_eq!(count_silence_events(&pending_work, MAX_TIMEOUT_COUNT + 1), 2);
+        peer.write_all(b"{\"event\":\"status\"}\n").unwrap();
+        peer.shutdown(Shutdown::Write).unwrap();
+        relay_events(&stream, io::sink(), &pending_work).unwrap();
+        assert_eq!(count_silence_events(&pending_work, 100), 0);
+    }
+
+    #[test]
+    fn silence_counts_while_the_agent_does_not_read() {
+        let ((stream, mut peer), pending_work) = (UnixStream::pair().unwrap(), PendingWork::default());
+        let frame = encode_frame(&format!(r#"[{{"id":1,"url":"{}"}}]"#, "a".repeat(4 << 20)));
+        rustix::net::sockopt::set_socket_send_buffer_size(&stream, 4096).unwrap();
+        let event_count = thread::scope(|scope| {
+            scope.spawn(|| relay_requests(frame.as_slice(), &stream, &pending_work));
+            peer.read_exact(&mut [0]).unwrap();
+            let event_count = count_silence_events(&pending_work, MAX_TIMEOUT_COUNT);
+            drop(peer);
+            event_count
+        });
+        assert_eq!(event_count, 1);
     }
 
     #[test]
