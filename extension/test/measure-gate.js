@@ -1,59 +1,67 @@
-// Times the load of a page with 100 scripts on 10 hosts, alternately without and with the extension.
-// Usage: BROWSER_NAME=chromium|firefox test/run-isolated node test/measure-gate.js [OPTIONS OF cluster up]
+// Times the load of a page with 100 scripts on 10 hosts. Each variant has its own browser, and they alternate at every
+// load, so that a change of the machine's load affects all of them. Needs root.
+// Usage: BROWSER_NAME=chromium|firefox node test/measure-gate.js [VARIANT...]
+// A variant is "none", "listener" (which releases each request at once), "installed", or a copy of extension/.
 
-import fs from "node:fs";
+import { spawn } from "node:child_process";
 import { cpus, loadavg } from "node:os";
-import { setTimeout as sleep } from "node:timers/promises";
-import { Chromium, Firefox } from "./browsers.js";
-import { Site } from "./servers.js";
-import { Cluster, runBlindlist, waitUntil } from "./support.js";
+import { join } from "node:path";
+import { createInterface } from "node:readline";
+import { Cluster, EXTENSION_DIRECTORY, readCpuTime } from "./support.js";
 
-const [ROUND_COUNT, WARMUP_COUNT, LOAD_COUNT] = [3, 3, 11];
+const VARIANTS = process.argv.length > 2 ? process.argv.slice(2) : ["none", "listener", "installed"];
+const [WARMUP_COUNT, LOAD_COUNT] = [3, Number(process.env.LOAD_COUNT ?? 21)];
 const SERVER_DELAYS_MS = [0, 30];
-const [cluster, site] = [new Cluster(), new Site()];
-let loadIndex = 0;
 
-async function measureLoad(browser, tabId) {
-  const title = String(loadIndex++);
-  const scripts = Array.from(
-    { length: 100 },
-    (_, index) => `<script async src=//host-${index % 10}.test/${title}-${index}.js></script>`,
-  );
-  const url = `http://site.test/?body=${encodeURIComponent(`<title>${title}</title>${scripts.join("")}`)}`;
-  site.requests.length = 0;
-  await browser.evaluateScript(tabId, `void setTimeout(() => (location = "${url}"), 50)`);
-  await waitUntil("every script is requested", () => site.findRequests("host-").length === 100);
-  await sleep(200);
-  const script = `document.title === "${title}" && performance.getEntriesByType("navigation")[0].loadEventEnd`;
-  return waitUntil("the page has loaded", () => browser.evaluateScript(tabId, script));
+// The operators share the browsers' CPUs here, so their tick is long.
+const cluster = new Cluster();
+await cluster.start(["--profile", "fleet", "--tick-ms", "5000"]);
+const agentProcessId = (await cluster.listNodes()).find(({ name }) => name === "agent").pid;
+
+function startVariant(variant) {
+  const [command, script] = ["run-isolated", "gate-variant.js"].map((name) => join(EXTENSION_DIRECTORY, "test", name));
+  const { stdin, stdout } = spawn(command, [process.execPath, script, variant, cluster.directory], {
+    stdio: ["pipe", "pipe", "inherit"],
+  });
+  return { stdin, lines: createInterface(stdout)[Symbol.asyncIterator]() };
 }
 
-await cluster.start(process.argv.slice(2));
-console.log(
-  `${cpus()[0].model}; minimum/median of ${LOAD_COUNT} loads, in ms, at server delays of ${SERVER_DELAYS_MS} ms`,
-);
-for (let round = 0; round < 2 * ROUND_COUNT; round++) {
-  const browser = process.env.BROWSER_NAME === "firefox" ? new Firefox() : new Chromium();
-  const hasExtension = round % 2 === 1;
-  if (hasExtension) runBlindlist("extension", "install", "--dir", cluster.directory);
-  await browser.startBrowser();
-  if (hasExtension) await waitUntil("the worker runs", () => browser.findWorker());
-  const tabId = await browser.openTab("http://site.test/");
-  await sleep(3000);
-  const summaries = [];
-  for (site.delayMs of SERVER_DELAYS_MS) {
-    const durations = [];
-    while (durations.length < WARMUP_COUNT + LOAD_COUNT) durations.push(await measureLoad(browser, tabId));
-    const sorted = durations
-      .slice(WARMUP_COUNT)
-      .map(Math.round)
-      .sort((a, b) => a - b);
-    summaries.push(`${sorted[0]}/${sorted[LOAD_COUNT >> 1]}`);
+const browsers = [];
+
+/** Returns one sample of each variant. The first round starts the browsers, one at a time. */
+async function measureRound(delayMs) {
+  const samples = [];
+  for (const [index, variant] of VARIANTS.entries()) {
+    const { stdin, lines } = (browsers[index] ??= startVariant(variant));
+    const startCpuMs = readCpuTime(agentProcessId);
+    stdin.write(`${delayMs}\n`);
+    const sample = JSON.parse((await lines.next()).value);
+    samples.push({ ...sample, agentCpuMs: readCpuTime(agentProcessId) - startCpuMs });
   }
-  console.log(`${hasExtension ? "with" : "without"}: ${summaries.join(", ")}; load average ${loadavg()[0]}`);
-  await browser.stopBrowser();
-  runBlindlist("extension", "uninstall");
-  fs.rmSync(browser.profileDirectory, { recursive: true, maxRetries: 5 });
+  return samples;
 }
-site.stopServers();
+
+/** Returns the median, and the quartiles in parentheses. */
+function formatQuartiles(values) {
+  const sorted = values.map(Math.round).sort((a, b) => a - b);
+  const [lower, median, upper] = [0.25, 0.5, 0.75].map((rank) => sorted[Math.round(rank * (sorted.length - 1))]);
+  return `${median} (${lower}, ${upper})`;
+}
+
+console.log(`${cpus()[0].model}; medians and quartiles of ${LOAD_COUNT} loads, in ms`);
+for (const delayMs of SERVER_DELAYS_MS) {
+  const rounds = [];
+  while (rounds.length < WARMUP_COUNT + LOAD_COUNT) rounds.push(await measureRound(delayMs));
+  const summarize = (getValue) => formatQuartiles(rounds.slice(WARMUP_COUNT).map(getValue));
+  const createRow = (index) => ({
+    wall: summarize((samples) => samples[index].wallMs),
+    [`above ${VARIANTS[0]}`]: summarize((samples) => samples[index].wallMs - samples[0].wallMs),
+    "browser CPU": summarize((samples) => samples[index].browserCpuMs),
+    "agent CPU": summarize((samples) => samples[index].agentCpuMs),
+  });
+  console.log(`Server delay ${delayMs} ms, load average ${loadavg()[0]}`);
+  console.table(Object.fromEntries(VARIANTS.map((variant, index) => [variant, createRow(index)])));
+}
+browsers.forEach(({ stdin }) => stdin.end());
+for (const { lines } of browsers) await lines.next();
 await cluster.stop();

@@ -1,6 +1,7 @@
 // A local cluster for the tests.
 
 import { execFile, execFileSync, spawn } from "node:child_process";
+import { readFileSync } from "node:fs";
 import { mkdtemp, readFile, rm, writeFile } from "node:fs/promises";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
@@ -13,6 +14,18 @@ export const LIST_PATH = join(EXTENSION_DIRECTORY, "test/list.jsonl");
 export const BINARY_PATH = process.env.BLINDLIST ?? join(EXTENSION_DIRECTORY, "../target/debug/blindlist");
 
 export const runBlindlist = (...commandArguments) => execFileSync(BINARY_PATH, commandArguments);
+
+/** Returns the user and system time of a process and of its exited children, in ms, or 0 if it has exited. */
+export function readCpuTime(processId) {
+  const CLOCK_TICK_MS = 10;
+  try {
+    const fields = readFileSync(`/proc/${processId}/stat`, "utf8").split(") ").at(-1).split(" ");
+    return fields.slice(11, 15).reduce((sum, tickCount) => sum + tickCount * CLOCK_TICK_MS, 0);
+  } catch (error) {
+    if (["ENOENT", "ESRCH"].includes(error.code)) return 0;
+    throw error;
+  }
+}
 
 export class Cluster {
   directory = "";
