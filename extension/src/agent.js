@@ -8,8 +8,8 @@ const RECONNECT_INTERVAL_MS = 5000;
 /** The agent refuses a longer URL. */
 const MAX_URL_LENGTH = 2 * 1024 * 1024;
 
-/** A native message costs the browser far more than a check, so the requests within this time after one share the next. */
-const BATCH_INTERVAL_MS = 10;
+/** A native message costs the browser far more than a check, so the next batch waits for a response, or for this time. */
+const MAX_BATCH_DELAY_MS = 100;
 /** These keep a native message below the relay's limit. */
 const [MAX_BATCH_LENGTH, MAX_BATCHED_URL_LENGTH] = [128, 8192];
 
@@ -32,7 +32,8 @@ class Connection {
   #callers = new Map();
   /** @type {object[]} */
   #batch = [];
-  #batchEndMs = 0;
+  /** @type {ReturnType<typeof setTimeout> | undefined} Set while the previous batch has no response. */
+  #batchTimer;
   #nextId = 0;
   /** @type {number | undefined} Set while a heartbeat is unanswered: the checks with a lower ID precede it. */
   #heartbeatId;
@@ -55,9 +56,10 @@ class Connection {
   openPort() {
     if (this.#port) return this.#port;
     const port = (this.#port = chrome.runtime.connectNative(HOST_NAME));
-    port.onMessage.addListener((/** @type {AgentEvent[]} */ events) =>
-      events.forEach((event) => this.#handleEvent(event)),
-    );
+    port.onMessage.addListener((/** @type {AgentEvent[]} */ events) => {
+      events.forEach((event) => this.#handleEvent(event));
+      this.#flushBatch();
+    });
     port.onDisconnect.addListener(() => this.#handleLoss(chrome.runtime.lastError?.message ?? "the port closed"));
     this.requestStatus();
     return port;
@@ -74,15 +76,15 @@ class Connection {
     } catch (error) {
       return this.#handleLoss(String(error));
     }
-    const [length, delayMs] = [this.#batch.push(message), this.#batchEndMs - performance.now()];
-    const isFull = length === MAX_BATCH_LENGTH || (message.url?.length ?? 0) > MAX_BATCHED_URL_LENGTH;
-    if (isFull || delayMs <= 0) this.#flushBatch();
-    else if (length === 1) setTimeout(() => this.#flushBatch(), delayMs);
+    const isFull =
+      this.#batch.push(message) === MAX_BATCH_LENGTH || (message.url?.length ?? 0) > MAX_BATCHED_URL_LENGTH;
+    if (isFull || this.#batchTimer === undefined) this.#flushBatch();
   }
 
   #flushBatch() {
+    this.#batchTimer = void clearTimeout(this.#batchTimer);
     if (this.#batch.length === 0) return;
-    this.#batchEndMs = performance.now() + BATCH_INTERVAL_MS;
+    this.#batchTimer = setTimeout(() => this.#flushBatch(), MAX_BATCH_DELAY_MS);
     try {
       this.#port?.postMessage(this.#batch.splice(0));
     } catch (error) {
