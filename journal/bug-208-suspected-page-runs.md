@@ -1,5 +1,7 @@
 # Bug 208: A suspected page kept running behind the neutral tab
 
+The extension now [holds the request](holding-requests.md), so a suspected page does not load, and the test "prevents bug 208" passes in both browsers. The rest describes the earlier extension.
+
 **Found by** the authors of the extension, as a known limit.
 
 **Symptom.** For up to 33 s per record, a covered page ran its scripts and sent requests.

@@ -13,12 +13,12 @@ The extension of 0.2.0 let a listed page load, and then guessed which windows an
 | An ordinary extension that holds only downloads | Chromium holds a download for 15 s, and a lookup in `fleet` takes up to 33 s. This is what remains without a policy. |
 | **A blocking `webRequest` listener that returns a promise** | Firefox allows it to every extension, and Chromium to one that a policy has installed. `--allowlisted-extension-id` ignores the promise. |
 
-The extension now has about 1,000 lines, of which 730 are neither comments nor empty. The aim was 800.
+The extension now has about 1,100 lines, of which 800 are neither comments nor empty. The aim was 800.
 
 ## Decisions
 
 - **The provisional warning has its own tab**, because a navigation of the same tab aborts the held request and loses its POST. The confirmed warning is a redirect of that request, so it cannot replace a later page.
-- **The timeout measures silence, and blocks.** One that measures a check's age and then releases the request is a bypass: a flood delays the check. The extension sends `watch_status` once a second while checks are pending, and gives up after five without any event. The cost is that a hung agent causes a warning on every page.
+- **The timeout measures silence, and blocks.** One that measures a check's age and then releases the request is a bypass: a flood delays the check. The extension sends `watch_status` once a second while checks are pending, and [the relay times the response](#a-starved-browser). The cost is that a hung agent causes a warning on every page.
 - **The agent declares an outage.** `queue_full`, `timeout` and `too_many_lookups` block while it reports `protected`, since a page can cause them, and otherwise release. This replaces the guess `isContended`. Blocking them always would stop all browsing in `fleet` while the prefilter is missing.
 - **Navigations have their own connection**, because the agent stops reading from one with 1,024 unanswered checks. A check that overflows its caller's share waits for another one's result, so a page without a prefilter loads completely.
 - **The lookups of a page that was left are cancelled**, through the agent's new `cancel`. One tab could otherwise visit 64 sites and occupy every caller.
@@ -35,6 +35,27 @@ The extension now has about 1,000 lines, of which 730 are neither comments nor e
 - In Firefox a listed page that moved to a `blob:` document sometimes got no warning. The first guess was that this document commits after the warning. Such a tab is now closed, but 3 of 10 runs still failed.
   The tab's URL is `about:blank` during that navigation, which looked as if the user had left. With that URL counted as the page's, 20 of 20 runs pass.
 - A provisional tab cannot close itself after a crash of the extension's process. The next worker closes it.
+
+## A starved browser
+
+While a page started 70 processes in Firefox, the extension reported `agent_timeout` and blocked the user's page until "Check again": in 8 of 36 runs on two or three CPUs.
+It counted heartbeats in the browser, whose main process also carries the native messages. Counting only while that process answered another call left 1 of 36,
+presumably because the native messages pass through further queues.
+
+| Option | Result |
+|---|---|
+| A longer timeout | A larger page exceeds it. Not built. |
+| Repeat the check on a new connection | The new check forgets the prefilter's match, so an agent that then exits would release a suspected URL. Not built. |
+| **The relay measures the silence** | It counts read timeouts of the agent's socket, and only while a `watch_status` that it has forwarded, or a write, is outstanding. No time in the browser enters that. |
+| **A navigation stays held** | The agent can be starved too. Its silence now opens a provisional warning, as a prefilter match does, and the held request continues when it answers. |
+
+Subresources still fail after 5 s of silence, and at once while it lasts, since a page that the user has accepted would otherwise never finish. No connection is closed for silence.
+
+**A second timer released listed requests.** While protection is not on, a check without a prefilter match is released after four heartbeats. Those were also counted in the browser,
+so a check that waited 4 s in a backlog, before the agent had read it, went out although the prefilter lists it. Only the responses to heartbeats that were sent after the check now count, with one outstanding at a time.
+
+Tests in `faults`: "blocks while the agent hangs, and checks again on request" is replaced by "holds a POST and a listed page while the agent hangs, and continues both when it answers",
+which needs no click. "Check again" keeps its test with a silent operator. New are "does not take a delay of the native messages ...", "fails a subresource while the agent hangs ..." and "releases no listed request in an outage ...", and two unit tests of the relay. The flood tests are unchanged.
 
 ## Overhead
 

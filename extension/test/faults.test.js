@@ -1,6 +1,7 @@
 // A stopped worker, floods, outages, private windows and restarts let no listed page through.
 
 import assert from "node:assert/strict";
+import { execFileSync } from "node:child_process";
 import fs from "node:fs";
 import { join } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
@@ -196,6 +197,20 @@ describe("faults", () => {
       await waitForNoWarning();
     });
     expectNoRequest("phishing.test");
+  });
+
+  it("does not take a delay of the native messages for a hung agent", async () => {
+    const tabId = await openPage("https://site.test/");
+    // The PID namespace has only this test's processes. A stopped relay stands for a browser that serves it late.
+    const relayIds = execFileSync("pgrep", ["-f", "extension relay"], { encoding: "utf8" }).trim().split("\n");
+    relayIds.forEach((processId) => process.kill(Number(processId), "SIGSTOP"));
+    try {
+      await browser.evaluateScript(tabId, `void (self.result = fetch("/data").then(({ status }) => status, String))`);
+      await sleep(8000);
+    } finally {
+      relayIds.forEach((processId) => process.kill(Number(processId), "SIGCONT"));
+    }
+    assert.equal(await browser.evaluateScript(tabId, "self.result"), 200);
   });
 
   it("releases no listed request in an outage because of the time before the agent has read it", async () => {
