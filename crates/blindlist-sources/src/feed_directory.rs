@@ -9,8 +9,8 @@ use std::{fs, io};
 use blindlist_feed::{ImportOptions, RefusalReason, import_files};
 
 use crate::download::{Downloader, compute_url_digest};
-use crate::feed_files::{DirectoryListing, FeedFile, METADATA_TIMEOUT, READ_TIMEOUT, is_feed_name};
-use crate::feed_settings::{SETTINGS_FILE_NAME, WatchedSettings, create_settings_error, parse_settings};
+use crate::feed_files::{DirectoryListing, FeedFile, METADATA_TIMEOUT, READ_TIMEOUT, SETTINGS_FILE_NAME, is_feed_name};
+use crate::feed_settings::{WatchedSettings, create_settings_error, parse_settings};
 use crate::feed_state::ImportStamp;
 use crate::file_access::FileAccess;
 use crate::file_history::FileHistory;

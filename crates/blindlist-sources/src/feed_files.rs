@@ -6,9 +6,10 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 use std::{fs, io};
 
-use crate::feed_settings::SETTINGS_FILE_NAME;
 use crate::feed_state::FileTime;
 
+/// The file of the directory that has the settings of each feed.
+pub(crate) const SETTINGS_FILE_NAME: &str = "feeds.toml";
 /// The longest wait for a directory listing or a file's metadata.
 pub(crate) const METADATA_TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -59,7 +60,7 @@ impl FeedFile {
 pub(crate) struct DirectoryListing {
     /// Each feed file by name, or why it is inaccessible.
     pub files: BTreeMap<String, io::Result<FeedFile>>,
-    /// `feeds.toml` and its text.
+    /// [`SETTINGS_FILE_NAME`] and its text.
     pub settings: Option<(FeedFile, String)>,
 }
 

@@ -9,10 +9,8 @@ use serde::Deserialize;
 use serde::de::DeserializeOwned;
 
 use crate::download::{DownloadSettings, compute_url_digest};
+use crate::feed_files::SETTINGS_FILE_NAME;
 use crate::feed_guard::FileRules;
-
-/// The file of the directory that has the settings of each feed.
-pub(crate) const SETTINGS_FILE_NAME: &str = "feeds.toml";
 
 const DEFAULT_DOWNLOAD_INTERVAL: Duration = Duration::from_hours(1);
 const DEFAULT_DOWNLOAD_TIMEOUT: Duration = Duration::from_mins(2);

@@ -14,8 +14,7 @@ use blindlist_feed::DEFAULT_MAX_FILE_BYTES;
 use blindlist_runtime::{lock, replace_file_with};
 use serde::{Deserialize, Serialize};
 
-use crate::feed_files::{DirectoryListing, FeedFile, FileIdentity, METADATA_TIMEOUT, READ_TIMEOUT};
-use crate::feed_settings::SETTINGS_FILE_NAME;
+use crate::feed_files::{DirectoryListing, FeedFile, FileIdentity, METADATA_TIMEOUT, READ_TIMEOUT, SETTINGS_FILE_NAME};
 use crate::feed_state::{FileDigest, FileTime, ImportStamp};
 use crate::file_access::FileAccess;
 

@@ -6,7 +6,7 @@ use blindlist_runtime::lock;
 
 use super::FeedWatcher;
 use super::report::OVERRIDE_FAULT_NAME;
-use crate::feed_settings::SETTINGS_FILE_NAME;
+use crate::feed_files::SETTINGS_FILE_NAME;
 use crate::{Contents, EditContext, Failure, FeedAction, FeedBatch, PublishReport, SizeOverrides};
 
 impl FeedWatcher {

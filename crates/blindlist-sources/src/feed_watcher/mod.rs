@@ -14,8 +14,8 @@ use blindlist_runtime::lock;
 
 pub use self::report::{FEED_DIRECTORY_NAME, FeedReport, FeedsReport};
 use crate::catalog::Catalog;
-use crate::feed_files::{DirectoryListing, FeedFile, may_be_temporary};
-use crate::feed_settings::{SETTINGS_FILE_NAME, WatchedSettings, normalize_settings, parse_settings};
+use crate::feed_files::{DirectoryListing, FeedFile, SETTINGS_FILE_NAME, may_be_temporary};
+use crate::feed_settings::{WatchedSettings, normalize_settings, parse_settings};
 use crate::feed_state::{FileDigest, ImportStamp, PublishedSettings};
 use crate::{EditContext, Failure, FeedAction, FeedBatch, FeedDirectory, FeedRefusal, ListEditor, PublishReport};
 
@@ -127,7 +127,7 @@ impl FeedWatcher {
     }
 
     /// Adds the present files to this host's history, and tells the node whether the directory responds.
-    pub fn record_files(&self) {
+    fn record_files(&self) {
         // The next poll reports the error.
         let is_stalled = self.directory.list_files().is_err_and(|error| error.kind() == ErrorKind::TimedOut);
         self.editor.set_input_stalled(is_stalled);

@@ -10,8 +10,7 @@ use blindlist_runtime::lock;
 
 use super::{FeedWatcher, LocalState, Snapshot};
 use crate::catalog::Catalog;
-use crate::feed_files::FeedFile;
-use crate::feed_settings::SETTINGS_FILE_NAME;
+use crate::feed_files::{FeedFile, SETTINGS_FILE_NAME};
 use crate::feed_state::{FileDigest, ImportStamp};
 use crate::{EditContext, Failure, Update};
 

@@ -12,6 +12,7 @@
 //! The scan accumulates the last column as it stands, and removes `C22` from the other two once, at its end. A product
 //! then continues in the registers of the one before it, and each is added to memory once: 7 additions instead of 12.
 
+use super::operand_sums::PRODUCT_COUNT;
 use super::table_operands::OperandWriter;
 use crate::kernel::x86::multiply::{Factors, HALF_WIDTH};
 use crate::kernel::x86::prefetch::Prefetch;
@@ -19,7 +20,6 @@ use crate::kernel::x86::sums::{StripeSums, add_stripe};
 use crate::kernel::x86::{Simd, TILE_VECTOR_COUNT};
 use crate::layout::{LEAF_GROUP_COUNT, STRIPE_WIDTH, Word};
 
-pub(super) const PRODUCT_COUNT: usize = 7;
 /// Vectors between consecutive selection operands, which have up to a leaf of one digit or half a leaf of two.
 pub(super) const OPERAND_STRIDE: usize = LEAF_GROUP_COUNT;
 
@@ -30,22 +30,6 @@ pub(super) type PairSums<S> = [StripeSums<S>; 4];
 const IS_CHAINED: [bool; PRODUCT_COUNT] = [false, true, false, true, false, false, true];
 /// For each product, the element of [`PairSums`] to which its chain up to that product is added.
 const OUTPUTS: [usize; PRODUCT_COUNT] = [3, 0, 3, 1, 3, 3, 2];
-
-/// Returns the selection operand of each product.
-#[inline(always)]
-pub(super) fn sum_selections<S: Simd>(simd: S, [a11, a12, a21, a22]: [S::Vector; 4]) -> [S::Vector; PRODUCT_COUNT] {
-    let s1 = simd.xor(a21, a22);
-    let s2 = simd.xor(s1, a11);
-    [a11, a12, simd.xor(a11, a21), simd.xor(s2, a12), s2, s1, a22]
-}
-
-/// Returns the table operand of each product.
-#[inline(always)]
-pub(super) fn sum_table<S: Simd>(simd: S, [b11, b12, b21, b22]: [S::Vector; 4]) -> [S::Vector; PRODUCT_COUNT] {
-    let t1 = simd.xor(b11, b12);
-    let t2 = simd.xor(t1, b22);
-    [b11, b21, simd.xor(b12, b22), b22, t2, t1, simd.xor(t2, b21)]
-}
 
 /// Returns `C11`, `C12`, `C21` or `C22` for a `quarter` from 0 to 3.
 #[inline(always)]

@@ -7,9 +7,11 @@
 //! so that the table is read as a few long streams, which the hardware prefetches.
 
 mod inner;
+mod operand_sums;
 mod table_operands;
 
-use self::inner::{OPERAND_STRIDE, PRODUCT_COUNT, PairSums, Panel};
+use self::inner::{OPERAND_STRIDE, PairSums, Panel};
+use self::operand_sums::{PRODUCT_COUNT, sum_selections};
 use self::table_operands::TableTerms;
 use super::plan::Plan;
 use super::prefetch::prefetch_line;
@@ -181,7 +183,7 @@ impl<'a, S: Simd> StrassenProduct<'a, S> {
                 // SAFETY: each term has `length` vectors.
                 quarters = build_array!(4, |index| simd.xor(quarters[index], unsafe { *term[index].add(position) }));
             }
-            let operands = inner::sum_selections(simd, quarters);
+            let operands = sum_selections(simd, quarters);
             // SAFETY: `targets` has `length` vectors from the start of the last product on.
             build_array!(7, |product| unsafe { *targets.add(product * target_stride + position) = operands[product] });
         }

@@ -6,7 +6,7 @@
 use std::marker::PhantomData;
 
 use super::Part;
-use super::inner::{PRODUCT_COUNT, sum_table};
+use super::operand_sums::{PRODUCT_COUNT, sum_table};
 use crate::kernel::x86::plan::Plan;
 use crate::kernel::x86::prefetch::prefetch_line;
 use crate::kernel::x86::{Simd, build_array};

@@ -1,0 +1,62 @@
+//! What a publisher reports of itself.
+
+use std::time::Duration;
+
+use blindlist_runtime::Now;
+use serde::{Deserialize, Serialize};
+
+use super::Publisher;
+use crate::replica::ReplicaStatus;
+
+/// For how long a standby may lack a saved version before it reports that. Each version reaches it after the stores.
+const MAX_LAG: Duration = Duration::from_secs(30);
+
+/// The state of a [`Publisher`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PublisherStatus {
+    /// Whether the publisher has been elected and has caught up, so that it can write.
+    pub is_leader: bool,
+    /// Whether it is a standby, and the stores of both operators report a working leader to it.
+    pub is_following: bool,
+    /// Whether it has not held the stores' newest version since its start or for 30 s, so that it cannot take over.
+    pub is_lagging: bool,
+    /// The epoch of this process, while it leads or is a candidate.
+    pub epoch: Option<u64>,
+    /// The newest saved version that the publisher holds.
+    pub saved_version: Option<u64>,
+    /// The submitted publications that have no outcome yet.
+    pub pending_publication_count: usize,
+    /// The version of the newest static prefilter files that this process has written.
+    pub filter_file_version: Option<u64>,
+    /// Whether `filter_directory` does not respond, or holds the files of another generation.
+    pub is_filter_directory_unusable: bool,
+    /// Whether the data directory has finished no operation for 30 s.
+    pub is_disk_stalled: bool,
+    /// The history, the disk and the replication links.
+    pub replica: ReplicaStatus,
+}
+
+impl Publisher {
+    /// Returns the state of the publisher.
+    pub fn get_status(&self, now: Now) -> PublisherStatus {
+        let active_count = self.active.iter().filter(|active| active.id.is_some()).count();
+        let mut replica = self.replica.get_status(now);
+        replica.disk_error_count += self.cache_disk.get_error_count();
+        PublisherStatus {
+            is_leader: self.get_leader_epoch().is_some(),
+            is_following: self.is_following(),
+            is_lagging: self.caught_up_time.is_none_or(|time| now.time - time >= MAX_LAG),
+            epoch: self.get_epoch(),
+            saved_version: Some(self.replica.get_saved_number()).filter(|&number| number > 0),
+            pending_publication_count: self.queue.len() + active_count,
+            is_disk_stalled: self.stall_detector.is_stalled,
+            is_filter_directory_unusable: self.filter_files.as_ref().is_some_and(|files| files.is_unusable),
+            filter_file_version: self
+                .filter_files
+                .as_ref()
+                .map(|files| files.written_version)
+                .filter(|&number| number > 0),
+            replica,
+        }
+    }
+}
