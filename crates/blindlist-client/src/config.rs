@@ -15,13 +15,15 @@ pub struct VerifiedConfig {
 }
 
 impl VerifiedConfig {
-    pub(crate) fn new(config: &ClientConfig) -> Result<Self, ConfigError> {
-        Self::with_trust(config, config.create_trust()?)
-    }
-
-    /// Verifies `config` for many clients in one process, which then verify each distinct signature once.
-    pub fn new_shared(config: &ClientConfig) -> Result<Self, ConfigError> {
-        Self::with_trust(config, config.create_trust()?.with_signature_cache())
+    /// Verifies the signatures in `config`.
+    pub fn new(config: &ClientConfig) -> Result<Self, ConfigError> {
+        let trust = config.create_trust()?;
+        let layout = ClientLayout::new(trust.link_profile())?;
+        // An expired directory still leads to frontends, which prove who they are and offer the current one.
+        let [a, b] = Operator::BOTH.map(|operator| {
+            trust.to_historical().verify_directory(operator, &config.directories[operator.index()], 0).cloned()
+        });
+        Ok(Self { trust: Arc::new(trust), layout, directories: [a?, b?].map(Arc::new) })
     }
 
     /// Leaves only the groups with `indices` in both directories, and returns whether each still has one.
@@ -30,14 +32,5 @@ impl VerifiedConfig {
             directory.groups.retain(|group| indices.contains(&group.index));
             !directory.groups.is_empty()
         })
-    }
-
-    fn with_trust(config: &ClientConfig, trust: Trust) -> Result<Self, ConfigError> {
-        let layout = ClientLayout::new(trust.link_profile())?;
-        // An expired directory still leads to frontends, which prove who they are and offer the current one.
-        let [a, b] = Operator::BOTH.map(|operator| {
-            trust.to_historical().verify_directory(operator, &config.directories[operator.index()], 0).cloned()
-        });
-        Ok(Self { trust: Arc::new(trust), layout, directories: [a?, b?].map(Arc::new) })
     }
 }

@@ -59,7 +59,7 @@ pub use manifest::{FilterDigests, Manifest, ManifestExtension};
 pub use node_id::{NodeId, Operator, Party, Role, STORE_COUNT, STORE_QUORUM};
 pub use profile::{DEFAULT_PREFILTER_BITS, DefaultLoad, DeploymentSpec, Profile, WorkerLayout, add_spare_leases};
 pub use published_directories::PublishedDirectories;
-pub use signed::{Signable, Signed};
+pub use signed::{Signable, Signed, enable_signature_cache};
 pub use slot_format::{SlotFormat, SlotKind};
 pub use topology::{Cell, CellWorker, FrontendAddresses, FrontendGroup, OperatorSettings, Topology};
 pub use trust::{Roots, Trust, TrustAnchors};

@@ -8,7 +8,6 @@ use blindlist_runtime::{Now, lock};
 use blindlist_table::{BOTH_STRIPE_COUNTS, Geometry, MAX_STRIPE_COUNT, Stripe};
 use serde::{Deserialize, Serialize};
 
-use crate::signed::SignatureCache;
 use crate::{
     ConfigError, Delegation, DeploymentId, Digest, Directory, Generation, KeyStatement, LinkProfile, LinkProfiles,
     Manifest, Operator, Party, PublicKey, Role, Signable, Signed, TableLayout, TrustError, VersionId, decode, encode,
@@ -65,7 +64,6 @@ pub struct Trust {
     link_profile: LinkProfile,
     /// Those of a node's configuration. The lock is held only to copy the pointer.
     link_profiles: Arc<RwLock<Arc<LinkProfiles>>>,
-    signature_cache: Option<Arc<SignatureCache>>,
     /// Indexed by party. The lock is held only to compare and to copy pointers.
     statements: Arc<RwLock<[Option<Arc<VerifiedStatement>>; 3]>>,
     /// Statements with roots that `statements` lack, which may have signed saved versions.
@@ -93,7 +91,6 @@ impl Trust {
             generation,
             link_profile,
             link_profiles,
-            signature_cache: None,
             statements,
             replaced_statements: Arc::default(),
             is_historical: false,
@@ -201,7 +198,7 @@ impl Trust {
             let statement = &verified.signed.value;
             *cache.entry(signed.signature.0).or_insert_with(|| {
                 statement.is_revoked(&signed.value)
-                    || statement.iter_valid_roots().all(|root| self.verify_signature(signed, &root).is_err())
+                    || statement.iter_valid_roots().all(|root| signed.verify(&root).is_err())
             })
         })
     }
@@ -217,11 +214,10 @@ impl Trust {
         signed: &'a Signed<T>,
     ) -> Result<&'a T, TrustError> {
         let Some(verified) = self.find_statement(party) else {
-            return self.verify_signature(signed, self.roots.get_key(party));
+            return signed.verify(self.roots.get_key(party));
         };
         let statement = &verified.signed.value;
-        let find_signer =
-            |statement: &KeyStatement| statement.iter_roots().find(|root| self.verify_signature(signed, root).is_ok());
+        let find_signer = |statement: &KeyStatement| statement.iter_roots().find(|root| signed.verify(root).is_ok());
         let root = find_signer(statement).or_else(|| {
             let replaced = self.list_replaced_statements().into_iter().map(|replaced| replaced.value);
             replaced.filter(|replaced| replaced.party == party).find_map(|replaced| find_signer(&replaced))
@@ -231,22 +227,6 @@ impl Trust {
             return Err(TrustError::RetiredRoot { party, root });
         }
         Ok(&signed.value)
-    }
-
-    /// Remembers valid signatures. Expiry and every other condition are still checked on each use.
-    ///
-    /// It is for many clients in one process, and saves each 0.2 ms at its start (journal/load-generator.md).
-    /// It is off by default, because a single client's timing would depend on the servers that it has met before.
-    pub fn with_signature_cache(self) -> Self {
-        Self { signature_cache: Some(Arc::default()), ..self }
-    }
-
-    pub(crate) fn verify_signature<'a, T: Signable>(
-        &self,
-        signed: &'a Signed<T>,
-        key: &PublicKey,
-    ) -> Result<&'a T, TrustError> {
-        self.signature_cache.as_ref().map_or_else(|| signed.verify(key), |cache| cache.verify_signature(signed, key))
     }
 
     /// Returns the parameters with which the deployment was created.

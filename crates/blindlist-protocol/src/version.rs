@@ -49,7 +49,7 @@ impl<T: Signable> Delegated<T> {
         if delegation.node.role != role {
             return Err(TrustError::WrongSigner { expected: role, actual: delegation.node });
         }
-        trust.verify_signature(&self.signed, &delegation.verifying_key)
+        self.signed.verify(&delegation.verifying_key)
     }
 
     /// Returns the claimed signer.

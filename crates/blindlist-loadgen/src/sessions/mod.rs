@@ -66,7 +66,8 @@ impl SessionPool {
     /// Starts the threads for up to `session_count` sessions.
     pub fn new(config: &ClientConfig, session_count: usize, options: &RunOptions) -> Result<Self, LoadError> {
         let client_options = ClientOptions::default();
-        let (mut verified_config, address) = (VerifiedConfig::new_shared(config)?, get_bind_address(config));
+        blindlist_protocol::enable_signature_cache();
+        let (mut verified_config, address) = (VerifiedConfig::new(config)?, get_bind_address(config));
         check_input(
             options.groups.is_empty() || verified_config.retain_groups(&options.groups),
             "--groups names no group of an operator's directory",

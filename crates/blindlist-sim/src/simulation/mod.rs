@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use blindlist_client::CheckResult;
-use blindlist_protocol::Role;
+use blindlist_protocol::{Role, enable_signature_cache};
 use blindlist_runtime::simulation::HostId;
 use blindlist_runtime::{Random, SeededRandom, Time};
 
@@ -56,6 +56,7 @@ pub struct Simulation {
 impl Simulation {
     /// Starts every process with an empty disk.
     pub fn new(seed: u64, parameters: Parameters) -> Self {
+        enable_signature_cache();
         let mut random = SeededRandom::new(seed);
         let mut cluster = Cluster::new(parameters, &mut *random.fork());
         // The flood replays the clients' first handshakes.
