@@ -21,3 +21,5 @@ Three remain, each with a `known_issue_314` test:
 The first two were also attempted in the importer, and undone. An exception that cancels its host left no entry of `||a.test^` and `@@||a.test/page`, so every other page was unlisted.
 Listing the five-label parent of `*.a.b.c.d.e.test` covered its subdomains, but also every sibling of that name, without a report.
 They need a new kind of record or expression in every client. All tests are in `tests/import/meanings.rs` of `blindlist-feed`.
+
+**Closed.** [The design's entry](declared-columns.md#entries-that-match-less-than-they-name-bug-314) has what became of the open part, and its present tests.

@@ -55,10 +55,31 @@ The example `import`, alternately with that of 384b76a, three runs each: `dev` p
 | 1 million JSONL lines | 1.3 to 2.0 s | 2.0 to 2.3 s | 355 MB, then 430 MB |
 | 1 million CSV rows with a note | 2.0 to 2.1 s | 1.4 to 1.7 s | 350 MB, then 415 MB |
 
+## Entries that match less than they name (bug 314)
+
+A lookup has the expressions of Safe Browsing v4, so no record can cover the subdomains of a host of six labels, or the paths below four directories. The manual said that import reports such an entry.
+It did so only for a literal `*`. These forms matched less **without a report**, and now have one:
+
+| Form | Effect |
+|---|---|
+| `\|\|a.b.c.d.e.test^`, which in Adblock names the subdomains | They were not listed |
+| `\|\|e.test/1/2/3/4/`, which is a prefix | The pages below it were not listed |
+| An exception of that depth, in a rule, an `allowlist` or a row | What lies below it stayed blocked |
+
+`wildcard_of_any_depth_matches_as_written_or_is_reported` replaces `known_issue_314_deep_wildcard`: for seven forms at eight depths, a line has a report exactly if it does not match as written.
+
+| Option for the match itself | Why not |
+|---|---|
+| Every suffix and prefix as an expression | Without a prefilter each takes a slot, and the author of a URL chooses their number. Programs that hash their own expressions for the Safe Browsing API would still miss them |
+| A higher limit | It moves the boundary, and leaves the published rules |
+| A record that tells the client to look deeper | Possible for Blindlist's own clients. It needs a third record kind in the prefilter, the sources and `export`, and a second round of slots. Not built |
+| Refusing the file | One line would hold back all other entries of a feed. Regular expressions and address ranges are reported too |
+
+So the depth is a stated limit of the URL rules, which a further record kind could lift. A withdrawal in unknown words is a limit by nature: exchanging two such words turns a file that withdraws one row into one that
+withdraws the other. The column is reported as ignored, and `withdrawal_filter` declares it.
+
 ## Still open
 
-- A withdrawal in a column with an unknown name, in unknown words or in free text, is listed. The column is reported as ignored, and `withdrawal_filter` declares it.
-- A wildcard below six labels or four directories lists only the exact name, and is reported (`known_issue_314_deep_wildcard`). No lookup has an expression for it.
 - `publish` of a STIX file is a snapshot. It warns with the time of the next expiry, but removes nothing then.
 
 ## Deleted and changed tests

@@ -151,24 +151,30 @@ impl EntryBuffer {
     }
 
     /// Adds an exception of the list format, which may be all that an update has.
-    pub fn add_exception_row(&mut self, location: &Location) {
+    pub fn add_exception_row(&mut self, location: &Location) -> Result<(), SkipReason> {
         self.count_row();
         self.may_be_empty |= self.options.mode == ImportMode::Update;
-        self.push_exception(location, false, true);
+        self.push_exception(location, false, true)
     }
 
     /// Cancels the file's entries for `location`, and exempts it from the file's wider entries.
-    pub fn add_exception(&mut self, location: &Location, is_important: bool) {
-        self.push_exception(location, is_important, false);
+    pub fn add_exception(&mut self, location: &Location, is_important: bool) -> Result<(), SkipReason> {
+        self.push_exception(location, is_important, false)
     }
 
-    fn push_exception(&mut self, location: &Location, is_important: bool, is_standalone: bool) {
+    fn push_exception(
+        &mut self,
+        location: &Location,
+        is_important: bool,
+        is_standalone: bool,
+    ) -> Result<(), SkipReason> {
         self.cancel_rules(location, is_important);
         for (url, hash) in location.list_urls().zip(location.list_hashes()) {
             self.record_row_hash(hash);
             let (url, file_index) = (url.clone(), self.file_index);
             self.cancellations.exceptions.push(StatedException { hash, url, file_index, is_important, is_standalone });
         }
+        location.check_wildcard_depth()
     }
 
     fn record_row_hash(&mut self, hash: [u8; 32]) {
@@ -231,9 +237,8 @@ impl EntryBuffer {
         detail: &str,
         has_operation: bool,
     ) -> Result<(), SkipReason> {
-        let Location { url, has_host_wildcard, has_path_wildcard, .. } = location;
         // A delete is exempt, so that a public suffix that was once allowed can always be removed.
-        if threat_type.is_some() && !self.options.allow_public_suffixes && covers_public_suffix(url) {
+        if threat_type.is_some() && !self.options.allow_public_suffixes && covers_public_suffix(&location.url) {
             return Err(SkipReason::PublicSuffix);
         }
         self.count_row();
@@ -249,9 +254,7 @@ impl EntryBuffer {
                 occurrence_count: 1,
             });
         }
-        let is_partial =
-            (*has_host_wildcard && !url.covers_subdomains()) || (*has_path_wildcard && !url.covers_subpaths());
-        if is_partial && threat_type.is_some() { Err(SkipReason::WildcardTooDeep) } else { Ok(()) }
+        if threat_type.is_some() { location.check_wildcard_depth() } else { Ok(()) }
     }
 }
 

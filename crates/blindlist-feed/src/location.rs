@@ -114,9 +114,9 @@ pub(crate) fn has_private_address(url: &CanonicalUrl) -> bool {
 pub struct Location {
     /// The URL whose most specific expression is the entry.
     pub url: CanonicalUrl,
-    /// Whether the text has `*.` before the host.
+    /// Whether the text names the host's subdomains, with `*.` or Adblock's `||`.
     pub has_host_wildcard: bool,
-    /// Whether the text has `*` after a directory.
+    /// Whether the text names the paths below a directory, with `*` or as an Adblock pattern without an end.
     pub has_path_wildcard: bool,
     /// The URL as it is written, if only its path or query looks defanged: brackets are valid there.
     pub literal_url: Option<CanonicalUrl>,
@@ -126,6 +126,13 @@ impl Location {
     /// Returns the URL of each reading. The last one is `url`.
     pub fn list_urls(&self) -> impl Iterator<Item = &CanonicalUrl> {
         self.literal_url.iter().chain([&self.url])
+    }
+
+    /// Fails if the text also names subdomains or paths for which no lookup has the entry's expression.
+    pub(crate) fn check_wildcard_depth(&self) -> Result<(), SkipReason> {
+        let is_partial = (self.has_host_wildcard && !self.url.covers_subdomains())
+            || (self.has_path_wildcard && !self.url.covers_subpaths());
+        if is_partial { Err(SkipReason::WildcardTooDeep) } else { Ok(()) }
     }
 
     /// Returns the hash of the entry of each reading.

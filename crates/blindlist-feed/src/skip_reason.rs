@@ -28,9 +28,9 @@ pub enum SkipReason {
     /// A `*` other than a leading `*.` or a trailing `/*`.
     #[error("`*` is supported only as a leading `*.` or a trailing `/*`")]
     UnsupportedWildcard,
-    /// The wildcard has no effect, because no lookup tries so long a suffix or prefix. The entry itself is imported.
+    /// The wildcard has no effect, because no lookup tries so long a suffix or prefix. The entry or exception itself is imported.
     #[error(
-        "only the exact host or directory is listed: an entry of six labels or four directories covers nothing below it"
+        "only the exact host or directory matches: an entry of six labels or four directories covers nothing below it"
     )]
     WildcardTooDeep,
     /// A line of a plain list may be a URL and further columns. The whole line is imported as one URL.

@@ -104,8 +104,13 @@ pub(super) fn parse_rule(line: &str, buffer: &mut EntryBuffer) -> Result<(), Ski
         results.into_iter().collect::<Result<(), _>>()?;
         return if has_literal_wildcard { Err(SkipReason::LiteralWildcard) } else { Ok(()) };
     }
-    let cancel_location = if is_exception { EntryBuffer::add_exception } else { EntryBuffer::cancel_rules };
-    locations.iter().for_each(|location| cancel_location(buffer, location, options.is_important));
+    if is_exception {
+        let results =
+            Vec::from_iter(locations.iter().map(|location| buffer.add_exception(location, options.is_important)));
+        results.into_iter().collect::<Result<(), _>>()?;
+    } else {
+        locations.iter().for_each(|location| buffer.cancel_rules(location, options.is_important));
+    }
     Err(if has_literal_wildcard { SkipReason::UnsupportedRule } else { SkipReason::Exception })
 }
 
@@ -154,7 +159,7 @@ fn parse_exception_pattern(pattern: &str) -> Result<Vec<Location>, SkipReason> {
 fn parse_pattern(pattern: &str) -> Result<Vec<Location>, SkipReason> {
     let anchored = ["||", "|http://", "|https://"].iter().find_map(|anchor| pattern.strip_prefix(anchor));
     let anchored = anchored.ok_or(SkipReason::UnsupportedRule)?;
-    let has_host_wildcard = anchored.starts_with("*.");
+    let has_host_wildcard = pattern.starts_with("||") || anchored.starts_with("*.");
     let anchored = anchored.strip_prefix("*.").unwrap_or(anchored);
     // Lists copy a URL's own `*` into its rule. In `?id=*ID*^` the last one is such a character too.
     let has_literal_wildcard = anchored.trim_end_matches(['^', '|', '*']).contains('*');
@@ -189,6 +194,6 @@ fn parse_pattern(pattern: &str) -> Result<Vec<Location>, SkipReason> {
     let matches_directory = !url.is_directory() && !contains_any(path, b"?#") && !terminator.starts_with('|');
     let directory = matches_directory.then(|| parse_text(&format!("{location}/"))).transpose()?;
     let directory = directory.map(|directory| Location { has_path_wildcard: true, ..directory });
-    let has_path_wildcard = path.ends_with('/') && terminator.starts_with('*');
+    let has_path_wildcard = page.url.is_directory() && !terminator.starts_with(['^', '|']);
     Ok([Location { has_host_wildcard, has_path_wildcard, ..page }].into_iter().chain(directory).collect())
 }

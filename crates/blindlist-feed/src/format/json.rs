@@ -171,7 +171,7 @@ fn parse_element((position, value, parent): &Element, parser: &ObjectParser, buf
 fn add_string(value: &RawValue, parent: &Parent, buffer: &mut EntryBuffer) -> Result<(), SkipReason> {
     let url: String = serde_json::from_str(value.get()).map_err(|_| SkipReason::InvalidJson)?;
     if parent.is_exception {
-        buffer.add_exception(&parse_location(&url)?, false);
+        buffer.add_exception(&parse_location(&url)?, false)?;
         return Err(SkipReason::Exception);
     }
     buffer.add_fields(&Fields { url: &url, ..Fields::default() })

@@ -217,6 +217,10 @@ fn wildcard_that_no_lookup_reaches_is_reported() {
     for (line, expression) in [
         ("*.a.b.c.d.lure.test", "a.b.c.d.lure.test/"),
         ("||*.a.b.c.d.lure.test^", "a.b.c.d.lure.test/"),
+        ("||a.b.c.d.lure.test^", "a.b.c.d.lure.test/"),
+        ("||a.b.c.d.lure.test/x?y", "a.b.c.d.lure.test/x?y"),
+        ("||a.test/1/2/3/4/", "a.test/1/2/3/4/"),
+        ("|https://a.test/1/2/3/4/$all", "a.test/1/2/3/4/"),
         ("a.test/1/2/3/4/*", "a.test/1/2/3/4/"),
         ("||a.test/1/2/3/4/*", "a.test/1/2/3/4/"),
         (r#"["a.test/1/2/3/4/*"]"#, "a.test/1/2/3/4/"),

@@ -1,6 +1,6 @@
 //! Lines that have several readings list what their author meant, and nothing wider.
 
-use blindlist_feed::SkipReason::{PossibleColumns, PublicSuffix};
+use blindlist_feed::SkipReason::{PossibleColumns, PublicSuffix, WildcardTooDeep};
 use blindlist_table::ThreatType;
 
 use crate::{
@@ -159,7 +159,23 @@ fn refusal_shows_an_unknown_header_that_is_a_comment_or_has_too_few_fields() {
 }
 
 #[test]
-#[should_panic(expected = "the wildcard covers no subdomain")]
-fn known_issue_314_deep_wildcard() {
-    assert!(is_listed("*.a.b.c.d.e.test\nb.test\n", "x.a.b.c.d.e.test"), "the wildcard covers no subdomain");
+fn wildcard_of_any_depth_matches_as_written_or_is_reported() {
+    for depth in 0..8 {
+        let (host, path) = (format!("{}e.test", "a.".repeat(depth)), format!("e.test/{}", "a/".repeat(depth + 1)));
+        let (subdomain, page) = (format!("x.{host}"), format!("{path}x"));
+        // Each case is a feed, a URL that its last line names, and whether that line lists the URL.
+        for (feed, url, expected) in [
+            (format!("*.{host}"), &subdomain, true),
+            (format!("||{host}^"), &subdomain, true),
+            (format!("{path}*"), &page, true),
+            (format!("||{path}"), &page, true),
+            (format!("||e.test^\n@@||a.{host}^"), &format!("x.a.{host}"), false),
+            (format!("||e.test^\n@@||{path}"), &page, false),
+            (format!(r#"{{"blocklist":["e.test"],"allowlist":["*.a.{host}"]}}"#), &format!("x.a.{host}"), false),
+        ] {
+            let import = import_list(&feed);
+            let is_reported = get_skipped_lines(&import).iter().any(|&(_, reason)| reason == WildcardTooDeep);
+            assert_eq!(is_url_listed(&import, url) == expected, !is_reported, "feed={feed} url={url}");
+        }
+    }
 }

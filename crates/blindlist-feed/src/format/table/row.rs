@@ -56,7 +56,7 @@ impl ColumnLayout {
             if !is_exception {
                 return self.apply_row(cells, &row, buffer);
             }
-            buffer.add_exception(&parse_location(&self.select_location(&row)?)?, false);
+            buffer.add_exception(&parse_location(&self.select_location(&row)?)?, false)?;
             Err(SkipReason::Exception.into())
         });
         match result {
@@ -185,8 +185,7 @@ impl ColumnLayout {
                     .map_err(|reason| if is_type { SkipReason::UnsupportedIndicator } else { reason })?;
                 return Err(self.describe_undeclared_value(name, value));
             } else if row.is_exception() {
-                buffer.add_exception_row(&parse_location(&text)?);
-                return Ok(());
+                return Ok(buffer.add_exception_row(&parse_location(&text)?)?);
             }
         }
         Ok(self.list_row(&text, row, buffer)?)
