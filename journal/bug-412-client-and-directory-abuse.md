@@ -20,3 +20,5 @@ a network never connected (`client_without_a_network_backs_off_to_its_tick_and_j
 `known_issue_412_directory_cannot_aim_clients_at_a_third_party` is expected to fail.
 
 **Cost.** 8 bytes for each session, and 64 KiB of zeroed stack for each handshake message.
+
+**Closed.** [The design's entry](link-identity.md#a-directory-that-names-a-third-party-bug-412) has what became of the open part, and its present tests.

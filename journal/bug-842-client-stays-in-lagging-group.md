@@ -13,3 +13,5 @@ If all clients left a group that is behind the other operator, one operator coul
 **Test.** That of bug 847. A group that has lost the stores [now refuses new links](group-and-zone-loss.md#bug-842). For a whole cell, `known_issue_842_client_leaves_a_cell_that_lacks_its_version` is expected to fail.
 
 **Cost.** None.
+
+**Closed.** [The design's entry](group-and-zone-loss.md#bug-842) has what became of the open part, and its present tests.

@@ -65,7 +65,15 @@ New links to a group that had lost its stores got no answer if the client alread
 | A frontend without stores grants no lease | It would refuse every new client while all stores are down |
 | The same, once its workers have got a version since | Chosen. All new clients are refused alike, so no device is marked ([bug 847](bug-847-withheld-version-marks-device.md)) |
 
-It remains for a whole cell that has lost the stores, which needs a deployment with several cells.
+That left a whole cell that has lost the stores, whose frontends cannot know of a newer version. The other operator lists it, though. **New links whose group has lagged behind the other operator since their start
+try up to four other groups,** with the second request of the tick, and move only to one that lists a newer version. The objections to the first option do not apply:
+
+- Links that have once been level make no trial, so a table rebuild costs handshakes only for the clients that join during it.
+- An invented version moves nobody, because no group lists it. It costs four trials for each new link.
+- The rule reads only the listings, and not the version that the device has kept, so it marks no device.
+
+If the groups of both operators lag alike, the client still waits: to leave would show that it knows more than they list, which is bug 847. `client_leaves_a_cell_that_lacks_its_version` is the former
+`known_issue_842_*`. `new_links_that_lack_the_clients_version_carry_only_dummies_and_are_degraded` now cuts the client off from the other cell, which would otherwise end the state that it checks.
 
 ## Zones
 

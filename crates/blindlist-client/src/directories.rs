@@ -93,6 +93,7 @@ impl DirectoryTracker {
     /// Takes the `directory` of a new configuration: for new links, and for the current ones if it is newer.
     pub fn set_configured(&mut self, directory: Arc<Directory>, link: &mut OperatorLink) {
         self.configured = Arc::clone(&directory);
+        link.set_configured(Arc::clone(&directory));
         self.add_confirmed(directory, link);
     }
 

@@ -82,9 +82,10 @@ impl ClientNode {
             return self.start_joining(now, JoinReason::Start);
         }
         let intent = self.get_intent();
+        let newest_numbers = self.links.each_ref().map(OperatorLink::get_newest_listed_number);
         for link in &mut self.links {
             link.extend_timeouts(pause);
-            link.check_members(now, intent, &mut *self.random);
+            link.check_members(now, intent, newest_numbers[link.operator.other().index()], &mut *self.random);
         }
         self.update_version(now);
         if self.update_profile(now) || self.update_mode(now) {

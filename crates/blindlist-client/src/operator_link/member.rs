@@ -34,6 +34,8 @@ pub(super) struct Member {
     pub unanswered_since: Option<Time>,
     /// When the first cookie or handshake response since the last status arrived.
     first_reply_time: Option<Time>,
+    /// Whether the address has answered a hello, which only a host that received it can do.
+    pub has_ever_answered: bool,
     /// Whether the link probes a session after one timeout, and has not been heard since.
     is_probing: bool,
     /// Whether a request is overdue, and the frontend has not answered since.
@@ -60,6 +62,7 @@ impl Member {
             status: None,
             unanswered_since: None,
             first_reply_time: None,
+            has_ever_answered: false,
             is_probing: false,
             is_overdue: false,
             is_silent: false,
@@ -127,6 +130,7 @@ impl Member {
         self.is_probing &= !has_new_keys;
         self.handshake_count = self.handshake_count.saturating_add(has_new_keys.into());
         let is_answer = if self.link.take_cookie_event() || has_new_keys {
+            self.has_ever_answered = true;
             // A frontend that sends only these for a whole `lease_timeout` is overloaded, and counts as silent.
             now.time - *self.first_reply_time.get_or_insert(now.time) <= lease_timeout
         } else {

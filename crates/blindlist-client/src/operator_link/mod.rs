@@ -7,6 +7,7 @@ mod member;
 mod outage;
 mod provisional;
 mod trial;
+mod unverified;
 
 use std::net::SocketAddr;
 use std::ops::Range;
@@ -24,7 +25,8 @@ use blindlist_runtime::{Now, Random, Time, Transmit};
 use self::groups::ALL_GROUPS;
 use self::member::Member;
 use self::outage::OutageDetector;
-use self::trial::{HomeGroup, MAX_DRAIN_TICKS, Trial};
+use self::trial::{HomeGroup, MAX_DRAIN_TICKS, MAX_LAG_TRIAL_COUNT, Trial};
+use self::unverified::UnverifiedRequestLimiter;
 
 /// The most groups that a client asks before it takes the service to be full.
 const MAX_GROUP_ATTEMPTS: usize = 64;
@@ -53,6 +55,9 @@ pub(crate) struct OperatorLink {
     home: Option<HomeGroup>,
     /// For how many more ticks the client stays in a group that the directory no longer lists, while it tries others.
     remaining_drain_ticks: u32,
+    /// How many more groups the links try while theirs has never listed the other operator's newest version.
+    remaining_lag_trials: u8,
+    unverified_limiter: UnverifiedRequestLimiter,
     /// The ticket, and the sequence number of the first request that presents it.
     ticket: Option<(Ticket, u32)>,
     /// When to give up on a group that has a full member.
@@ -88,6 +93,7 @@ impl OperatorLink {
             shape,
             route,
             whole_directory: Arc::clone(&directory),
+            unverified_limiter: UnverifiedRequestLimiter::new(Arc::clone(&directory)),
             group_indices: ALL_GROUPS,
             directory,
             group_position: None,
@@ -95,6 +101,7 @@ impl OperatorLink {
             trial: None,
             home: None,
             remaining_drain_ticks: 0,
+            remaining_lag_trials: MAX_LAG_TRIAL_COUNT,
             ticket: None,
             leave_time: None,
             has_left: false,
@@ -239,6 +246,17 @@ impl OperatorLink {
         }
     }
 
+    /// Takes the `directory` of a new client file, whose addresses need not answer first.
+    pub fn set_configured(&mut self, directory: Arc<Directory>) {
+        self.unverified_limiter.configured = directory;
+    }
+
+    /// Returns whether the member with `member_index` has answered, or the client's file has its address.
+    pub fn is_address_verified(&self, member_index: usize) -> bool {
+        let member = &self.members[member_index];
+        member.has_ever_answered || self.unverified_limiter.is_configured(member.link.get_address())
+    }
+
     /// Starts new sessions with the same group, after a time in which the client sent nothing.
     pub fn reconnect(&mut self) {
         self.end_trial();
@@ -255,6 +273,8 @@ impl OperatorLink {
     /// Starts again in a random group, with nothing that ties the new sessions to the previous ones.
     pub fn restart(&mut self, directory: Arc<Directory>, route: u32, random: &mut dyn Random) {
         (self.whole_directory, self.group_indices) = (Arc::clone(&directory), ALL_GROUPS);
+        self.unverified_limiter = UnverifiedRequestLimiter::new(Arc::clone(&directory));
+        self.remaining_lag_trials = MAX_LAG_TRIAL_COUNT;
         (self.directory, self.route, self.group_position, self.full_group_count) = (directory, route, None, 0);
         (self.outage, self.home) = (OutageDetector::new(self.trust.link_profile()), None);
         self.join_next_group(random);
@@ -335,7 +355,9 @@ impl OperatorLink {
     }
 
     /// Reconnects to silent members and changes group if needed. Call it once before each request.
-    pub fn check_members(&mut self, now: Time, intent: Intent, random: &mut dyn Random) {
+    ///
+    /// `other_number` is the newest version that the other operator lists.
+    pub fn check_members(&mut self, now: Time, intent: Intent, other_number: Option<u64>, random: &mut dyn Random) {
         self.members.iter_mut().for_each(|member| member.check_timeout(now, self.trust.link_profile()));
         let statuses = self.members.iter().filter_map(|member| member.status.as_ref());
         self.is_group_failing |=
@@ -346,7 +368,7 @@ impl OperatorLink {
             self.full_group_count =
                 if self.leave_time.is_some() && !is_group_silent { self.full_group_count + 1 } else { 0 };
             self.join_next_group(random);
-        } else if self.update_trial(intent == Intent::Query, random) {
+        } else if self.update_trial(intent == Intent::Query, other_number, random) {
             self.leave_time = None;
         } else if !self.members.iter().any(Member::is_full) {
             self.leave_time = None;
@@ -392,9 +414,14 @@ impl OperatorLink {
         write_body: impl FnOnce(&mut FrameWriter<'_>),
     ) {
         let is_own = !self.is_on_trial(member_index) && self.is_authenticated(member_index);
+        let may_send = self.is_address_verified(member_index)
+            || self.unverified_limiter.take_token(now.time, member_index, self.trust.link_profile().request_interval());
         let member = &mut self.members[member_index];
         member.unanswered_since.get_or_insert(now.time);
         member.has_sent_frames = member.link.is_connected() && is_own;
+        if !may_send {
+            return;
+        }
         let header =
             if is_own { &self.header } else { &RequestHeader { intent: Intent::Join, ticket: None, ..self.header } };
         member.link.send_tick(now, random, 0, output, |writer| {

@@ -5,6 +5,7 @@
 //! | Both members are overdue | A random other group | Only that group answers. The request of the third tick is then served |
 //! | The client has left its first group for that reason | That group | It admits the client, and lacks no version |
 //! | A new directory omits the client's group | A random group | The same. After [`MAX_DRAIN_TICKS`] it leaves anyway |
+//! | The group has lagged behind the other operator since the links started | A random other group | It admits the client, and lists a newer version |
 //!
 //! The other member stays, so that a client keeps its group and its lease when the whole operator or its own network was
 //! down, and loses no slot when it returns.
@@ -21,6 +22,8 @@ use super::member::Member;
 const MAX_RETURN_REQUEST_COUNT: u32 = 3;
 /// Time for about eight groups, some of which may be full.
 pub(super) const MAX_DRAIN_TICKS: u32 = 24;
+/// New links try this many groups in place of one that lags. Whichever version the device has kept, they act alike.
+pub(super) const MAX_LAG_TRIAL_COUNT: u8 = 4;
 /// The ticks between two attempts to return are between one and two times a quarter of the absence, within this range.
 const RETURN_INTERVAL_TICKS: (u32, u32) = (3, 60);
 
@@ -31,6 +34,8 @@ pub(super) struct Trial {
     displaced: Member,
     /// The ticks of a return so far, or `None` if the client's group is overdue.
     return_tick_count: Option<u32>,
+    /// Whether the client moves only to a group that is ahead of its own.
+    needs_newer_version: bool,
     /// It counts only once the client has moved.
     pub status: Option<ResponseStatus>,
 }
@@ -66,7 +71,16 @@ impl OperatorLink {
     }
 
     /// Starts, continues or ends a trial. Returns whether the members' statuses are to be ignored in this tick.
-    pub(super) fn update_trial(&mut self, is_querying: bool, random: &mut dyn Random) -> bool {
+    pub(super) fn update_trial(
+        &mut self,
+        is_querying: bool,
+        other_number: Option<u64>,
+        random: &mut dyn Random,
+    ) -> bool {
+        let is_lagging = self.get_newest_listed_number().zip(other_number).map(|(own, other)| own < other);
+        if is_lagging == Some(false) {
+            self.remaining_lag_trials = 0;
+        }
         if self.remaining_drain_ticks > 0 {
             self.update_drain(random);
             return true;
@@ -83,8 +97,13 @@ impl OperatorLink {
                 let member_index = self.choose_displaced_member(random);
                 self.start_failover(member_index, random);
             }
-            None if is_querying && self.leave_time.is_none() => self.start_return(random),
-            None => {}
+            None if !is_querying || self.leave_time.is_some() => {}
+            None if is_lagging == Some(true) && self.remaining_lag_trials > 0 => {
+                self.remaining_lag_trials -= 1;
+                self.start_trial(self.choose_next_group(random), self.choose_displaced_member(random), Some(0));
+                self.trial.iter_mut().for_each(|trial| trial.needs_newer_version = true);
+            }
+            None => self.start_return(random),
         }
         had_trial || self.trial.is_some()
     }
@@ -145,9 +164,10 @@ impl OperatorLink {
         let newest_number = self.get_newest_listed_number();
         let Some(trial) = &mut self.trial else { return };
         trial.return_tick_count = Some(tick_count);
+        let required_number = newest_number.map(|number| number.saturating_add(trial.needs_newer_version.into()));
         let can_serve = |status: &ResponseStatus| {
             matches!(status.admission, Admission::Admitted(_))
-                && status.versions.iter().any(|version| Some(version.number) >= newest_number)
+                && status.versions.iter().any(|version| Some(version.number) >= required_number)
         };
         if trial.status.as_ref().is_some_and(can_serve) {
             self.home = None;
@@ -165,7 +185,14 @@ impl OperatorLink {
     fn start_trial(&mut self, group_position: usize, member_index: usize, return_tick_count: Option<u32>) {
         let member = self.create_member(&self.directory.groups[group_position], member_index);
         let displaced = std::mem::replace(&mut self.members[member_index], member);
-        self.trial = Some(Box::new(Trial { group_position, member_index, displaced, return_tick_count, status: None }));
+        self.trial = Some(Box::new(Trial {
+            group_position,
+            member_index,
+            displaced,
+            return_tick_count,
+            needs_newer_version: false,
+            status: None,
+        }));
     }
 
     pub(super) fn end_trial(&mut self) {

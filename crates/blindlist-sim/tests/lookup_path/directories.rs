@@ -1,7 +1,9 @@
-//! No fetched directory outlasts a change of network.
+//! No fetched directory outlasts a change of network, or aims more than a limited number of requests at a third party.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
 use blindlist_client::{ClientNode, ClientOptions};
 use blindlist_protocol::{
@@ -39,7 +41,11 @@ fn reload_frontends(cluster: &mut Cluster, operator: Operator, directory: Signed
 
 /// Starts a client whose file lists A's group 0. Each operator has the directory of A with the given serial and group.
 fn start_cluster(directories: [(u32, u32); 2]) -> Cluster {
-    let mut spec = create_spec(Profile::Fleet, 30_000, 4, 1);
+    start_cluster_with_tick(30 * SECOND, directories)
+}
+
+fn start_cluster_with_tick(tick: Duration, directories: [(u32, u32); 2]) -> Cluster {
+    let mut spec = create_spec(Profile::Fleet, tick.as_millis() as u32, 4, 1);
     let settings = &mut spec.settings;
     (settings.groups_per_cell, settings.control_interval_ms, settings.worker_lane_bytes) = (GROUP_COUNT, 200, 30_000);
     let mut cluster = Cluster::start(&spec, 1);
@@ -199,4 +205,69 @@ fn drained_group_reports_no_lease_while_clients_with_an_old_file_pass_through_it
         assert_eq!(cluster.get_frontend_report(Operator::A, 0).lease_count, 0);
     }
     assert!(cluster.get_frontend_report(Operator::A, 4).lease_count > 0);
+}
+
+/// Lets operator A offer its group 1 with the members `member_indices` at `address`, where nothing answers.
+fn offer_silent_address(cluster: &mut Cluster, serial: u32, member_indices: &[usize], address: SocketAddr) {
+    let mut directory = create_directory(cluster, serial, 1).get_unverified().clone();
+    for &member_index in member_indices {
+        directory.groups[0].frontends[member_index] =
+            SocketAddr::new(address.ip(), address.port() + member_index as u16);
+    }
+    let signed = directory.sign_with_endpoints(BTreeMap::new(), &cluster.deployment.root_secrets[0]);
+    reload_frontends(cluster, Operator::A, signed);
+}
+
+/// Returns the client's requests to `address` in each of `period_count` periods of 64 ticks. `begin_period` gets each index.
+fn count_requests(
+    cluster: &mut Cluster,
+    address: SocketAddr,
+    period_count: u32,
+    begin_period: impl Fn(&mut Cluster, u32),
+) -> Vec<usize> {
+    let (sender, receiver) = std::sync::mpsc::channel();
+    cluster.world.set_send_observer(move |sent| _ = (sent.destination == address).then(|| sender.send(())));
+    let count_period = |period_index| {
+        begin_period(cluster, period_index);
+        cluster.world.run_for(64 * SHORT_TICK);
+        receiver.try_iter().count()
+    };
+    (0..period_count).map(count_period).collect()
+}
+
+const SHORT_TICK: Duration = SECOND;
+const THIRD_PARTY: SocketAddr = SocketAddr::new(IpAddr::V4(Ipv4Addr::new(10, 99, 0, 1)), 443);
+
+#[test]
+fn offered_directories_aim_a_limited_number_of_requests_at_a_third_party() {
+    for member_indices in [&[0][..], &[0, 1]] {
+        let mut cluster = start_cluster_with_tick(SHORT_TICK, [(1, 0); 2]);
+        // Each new serial moves the address to a new session, if the client still has a frontend that offers it.
+        let counts = count_requests(&mut cluster, THIRD_PARTY, 5, |cluster, period_index| {
+            offer_silent_address(cluster, 2 + period_index, member_indices, THIRD_PARTY);
+        });
+        assert!(counts[0] >= 60 && counts.iter().sum::<usize>() <= 128 + 5 * 4, "{counts:?}");
+        assert_eq!(counts[3..], [4, 4], "member_indices={member_indices:?}");
+    }
+}
+
+#[test]
+fn frontend_of_an_offered_directory_is_found_after_any_absence_and_then_gets_every_request() {
+    let mut cluster = start_cluster_with_tick(SHORT_TICK, [(2, 1); 2]);
+    let host = cluster.clients[0].0;
+    let address = cluster.deployment.topologies[0].cells[0].groups[1].members[0].public;
+    let counts = count_requests(&mut cluster, address, 9, |cluster, period_index| {
+        let is_cut = !(4..6).contains(&period_index);
+        cluster.world.set_drop_filter(move |sent, _, _| is_cut && sent.host == host && sent.destination == address);
+    });
+    assert!(counts[3] == 4 && counts[4] >= 48 && counts[5..] == [64; 4], "{counts:?}");
+}
+
+#[test]
+fn dead_frontend_of_the_clients_file_gets_a_join_and_then_one_request_in_every_tick() {
+    let mut cluster = start_cluster_with_tick(SHORT_TICK, [(1, 0); 2]);
+    cluster.world.crash_host(cluster.get_host(Operator::A, Role::Frontend, 0), Crash::Kill);
+    let address = cluster.deployment.topologies[0].cells[0].groups[0].members[0].public;
+    let counts = count_requests(&mut cluster, address, 5, |_, _| {});
+    assert!((65..=64 + 60).contains(&counts[0]) && counts[1..] == [64; 4], "{counts:?}");
 }

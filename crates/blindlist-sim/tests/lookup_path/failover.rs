@@ -85,7 +85,7 @@ fn client_leaves_a_group_that_is_cut_off_from_its_workers_or_stores() {
 }
 
 /// Returns a cluster whose client has new links to a group whose whole cell lacks the client's version.
-fn join_lagging_group() -> Cluster {
+fn join_lagging_group() -> (Cluster, usize) {
     let (mut cluster, frontend_index) = start_fleet_with_spare_cell(9);
     let (host, lagging_index) = (cluster.clients[0].0, 2 - frontend_index);
     isolate_group(&mut cluster, lagging_index, Role::Store);
@@ -99,7 +99,7 @@ fn join_lagging_group() -> Cluster {
         cluster.get_frontend_report(Operator::A, lagging_index).lease_count > 0
     });
     assert!(has_joined);
-    cluster
+    (cluster, lagging_index)
 }
 
 #[test]
@@ -124,7 +124,9 @@ fn new_links_pass_over_a_group_that_has_lost_its_stores_and_lacks_the_clients_ve
 
 #[test]
 fn new_links_that_lack_the_clients_version_carry_only_dummies_and_are_degraded() {
-    let mut cluster = join_lagging_group();
+    let (mut cluster, lagging_index) = join_lagging_group();
+    let other_members = &cluster.list_hosts(Operator::A, Role::Frontend)[2 - lagging_index..][..2];
+    cluster.world.partition_both_ways(&[cluster.clients[0].0], other_members);
     let verified_count = cluster.get_client_status(0).slots.on_time;
     cluster.submit_check(0, 3);
     assert_eq!(cluster.collect_results(95 * SECOND).answer_count, 0);
@@ -134,12 +136,13 @@ fn new_links_that_lack_the_clients_version_carry_only_dummies_and_are_degraded()
 }
 
 #[test]
-#[should_panic(expected = "the client stays in the group")]
-fn known_issue_842_client_leaves_a_cell_that_lacks_its_version() {
-    let mut cluster = join_lagging_group();
+fn client_leaves_a_cell_that_lacks_its_version() {
+    let (mut cluster, _) = join_lagging_group();
     cluster.world.run_for(60 * SECOND);
     cluster.submit_check(0, 3);
     assert_eq!(cluster.collect_results(270 * SECOND).answer_count, 1, "the client stays in the group");
+    let slots = cluster.get_client_status(0).slots;
+    assert_eq!(slots.late + slots.refused + slots.invalid, 0, "{slots:?}");
 }
 
 #[test]

@@ -8,7 +8,6 @@ mod directories;
 mod downloads;
 mod failover;
 mod group_loss;
-mod known_issues;
 mod link_identity;
 mod located;
 mod manual_client;

@@ -94,8 +94,12 @@ impl Path {
             return;
         }
         // Until a stream has worked, only an unanswered request starts an attempt. So UDP comes first after an outage.
+        // So it does at an unverified address, whose requests are limited.
+        let link = &node.links[self.operator.index()];
+        let is_repeated = reachability.has_used_stream(self.operator)
+            && link.find_member(self.address).is_some_and(|member_index| link.is_address_verified(member_index));
         let retry_time = now + RESPONSE_TIMEOUT.max(link_profile.request_interval() / 4);
-        self.attempt_time = if reachability.has_used_stream(self.operator) { retry_time } else { Time::MAX };
+        self.attempt_time = if is_repeated { retry_time } else { Time::MAX };
         self.has_attempted_stream = true;
         if !is_partitioned {
             let proxy = proxy.cloned();
