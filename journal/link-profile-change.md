@@ -42,7 +42,7 @@ Zen 5, build profile `dev`, on loopback beside other load. `scenarios/lookups/pr
 
 `load` counts no slot as due while its clients are in several profiles. With one group, each client misses about one slot, which shows in the waits.
 
-Of the 2,500 new seeds from 21,000,000, the simulator ran the 332 that change the profile. They had 81 restores, and 85 of them also resize. One failed, and is listed below.
+Of the 2,500 new seeds from 21,000,000, the simulator ran the 332 that change the profile. They had 81 restores, and 85 of them also resize. One failed, and is [repaired](#later-repairs).
 
 ## Tests that changed
 
@@ -55,12 +55,25 @@ Of the 2,500 new seeds from 21,000,000, the simulator ran the 332 that change th
 | Its queue checker | Allows the longest timeout that the client has had |
 | One seed in five that is not intercepted | Also changes the profile, beside its faults, restores and resizes |
 
+## Later repairs
+
+**A drain that nobody ends.** With one group, a killed `resize`, or a runbook that stopped halfway, left the clients without slots for ever, although the draining frontends still answered. A client that finds no other group
+now waits two ticks and two deadlines, which is the extra time that its checks have, and then treats the draining groups as serving until a listing changes. New links do the same, and draw the previous profile.
+A signal handler in `resize` would not have covered a kill or a person. The price is the slots of one request when such a group restarts at last.
+
+**Seed 21002082** lost three slots. The first guess, a client that enters a restarting group, was wrong: the client had been served there for 3.5 s. A restarted frontend lets tickets from before its start displace the leases that it has granted since,
+so that its clients keep theirs. Another session presented one for the client's lease, the client got a new lease, and the answers to its request came back for the old one. After a change of the profile
+the group's clients are others, so the ticket's key now includes the profile's serial.
+
+**A profile of a stolen root** [lasted until the links restarted](review-repairs-0.3.0.md). After each new statement of the publisher, a client in a later profile now fetches the profiles again, and draws anew if they lack its values.
+Restarting the links would have been simpler, but every ordinary rotation would then make all clients join at once. The fetch yields to versions, so operators that still offer the retired root's file stop nothing.
+
+**A malicious operator** now meets a change in one of five of its seeds, and has one more attack there: false listings of serials and draining groups.
+
 ## Open
 
-- With one group, checks that need a slot wait about two ticks longer. If `resize` is killed while that group drains, they are refused until it is repeated.
+- With one group, checks that need a slot wait about two ticks longer. Once only one operator has restarted that group, they are refused until the other has too.
 - The second replacement of the table waits five ticks after the first, and so do publications.
 - Lanes between servers keep their size, so a table with both layouts takes longer to reach the workers than `plan` assumed.
-- No run of the simulator has both a change and a malicious operator, since its proxy knows only the first profile.
 - With stripes and a tick below the deadline, a long detail can time out under frequent versions, long after the change (seed 588, which [now passes](review-repairs-0.3.0.md#open)).
-- A client that moves into a group while that restarts can lose the slots of its first request, which are repeated (seed 21002082). The cause is not established.
 - `plan`, and a worker's warning about its speed, read the first profile from `spec.toml`.

@@ -13,7 +13,7 @@ Listings name only serials. One operator with a retired root of the publisher co
 | Sites | `init sign` signs the profiles again, `init revoke --previous-root` requires that, and `init push` rejects the old file | A new serial: the values are the same |
 
 An operator that announces a statement and withholds it now stops the choice of a profile, as it already could by listing no group.
-A profile that a client drew while the stolen root was still valid lasts until its links restart.
+A profile that a client drew while the stolen root was still valid lasted until its links restarted, which is [repaired](link-profile-change.md#later-repairs).
 
 ## The outage poll stayed with a stale mirror
 
@@ -36,4 +36,4 @@ and a mirror with one last version uses up a poll of 7.5 minutes.
 
 ## Open
 
-Seed 21002082 still loses three slots during a move. Seed 588 passes, without an exemption; the cause of its earlier timeout was not examined.
+Seed 588 passes, without an exemption; the cause of its earlier timeout was not examined.

@@ -3,9 +3,11 @@
 //! New links start in the deployment's first profile, and learn from the frontends which ones are served. Nothing of
 //! that outlasts the links, so an operator that shows one client other profiles cannot recognize the device by them.
 
+use std::time::Duration;
+
 use blindlist_protocol::messages::{Fetcher, Message, ObjectName};
 use blindlist_protocol::{LinkProfile, LinkProfiles, Operator, Party, ProfileListing, Signed, Trust, decode};
-use blindlist_runtime::Random;
+use blindlist_runtime::{Random, Time};
 
 use crate::operator_link::OperatorLink;
 
@@ -20,6 +22,10 @@ pub(crate) struct ProfileTracker {
     is_statement_pending: bool,
     /// By operator and group member, the last listing. Members differ while an operator reloads them.
     listings: [[ProfileListing; 2]; 2],
+    /// The listings under which the client has found no group, and the time until which it waits for their successors.
+    drain_wait: Option<([ProfileListing; 2], Time)>,
+    /// The listings whose drain has outlasted that time.
+    stalled_listings: Option<[ProfileListing; 2]>,
     /// Indexed by the operator that is asked, so that neither can delay a download from the other.
     fetchers: [Fetcher; 2],
 }
@@ -31,9 +37,27 @@ impl ProfileTracker {
         }
     }
 
-    /// Returns the listing of each operator.
+    /// Returns the listing of each operator. The groups of a stalled drain count as serving the previous profile, as they do.
     pub fn get_listings(&self) -> [ProfileListing; 2] {
-        self.listings.map(|[first, second]| first.max(second))
+        let listings = self.listings.map(|[first, second]| first.max(second));
+        let remove_drain = |listing: ProfileListing| ProfileListing {
+            draining_groups: listing.draining_groups.map(|(first, _)| (first, 0)),
+            ..listing
+        };
+        if self.stalled_listings == Some(listings) { listings.map(remove_drain) } else { listings }
+    }
+
+    /// Records that the listings leave the client no group. Their drain is stalled once that has lasted for `timeout`.
+    pub fn record_drain(&mut self, now: Time, timeout: Duration) {
+        let listings = self.listings.map(|[first, second]| first.max(second));
+        self.drain_wait.take_if(|(previous, _)| *previous != listings);
+        let (_, deadline) = *self.drain_wait.get_or_insert((listings, now + timeout));
+        self.stalled_listings = (now >= deadline).then_some(listings);
+    }
+
+    /// Returns whether the fetched profiles have `link_profile`, or `None` without any.
+    pub fn contains_profile(&self, link_profile: &LinkProfile) -> Option<bool> {
+        Some(self.profiles.as_ref()?.iter().any(|profile| profile == link_profile))
     }
 
     /// Discards profiles that were verified under another statement of the publisher than that of `trust`.

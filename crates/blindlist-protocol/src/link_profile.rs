@@ -92,6 +92,11 @@ impl LinkProfile {
         Duration::from_millis(self.freshness_ms.into())
     }
 
+    /// Returns how long a client waits, without slots, for a group that drains to restart in another profile.
+    pub fn get_move_timeout(&self) -> Duration {
+        2 * (self.request_interval() + self.deadline())
+    }
+
     /// Returns the slots that a response has room for.
     ///
     /// If a late slot can still be on time a tick later, that is an eighth more than a request, so that a backlog drains.

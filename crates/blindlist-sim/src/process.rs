@@ -9,7 +9,9 @@ use std::time::Duration;
 
 use blindlist_client::{Checker, ClientNode, ClientOptions, DiskFetcher, FilterLoader};
 use blindlist_protocol::messages::client::{Admission, ResponseStatus};
-use blindlist_protocol::{ClientConfig, ConfigError, Deployment, NodeConfig, NodeId, NodeSecret, Role, Trust};
+use blindlist_protocol::{
+    ClientConfig, ConfigError, Deployment, LinkProfile, NodeConfig, NodeId, NodeSecret, Role, Trust,
+};
 use blindlist_runtime::simulation::{HostContext, SimulatedDisk};
 use blindlist_runtime::{ExitReason, InlineExecutor, Node, Now, SeededRandom, SocketIndex, Time, Transmit};
 use blindlist_server::{Frontend, Publisher, StartError, Store, Worker};
@@ -89,6 +91,7 @@ impl Environment {
             Box::new(SeededRandom::new(0)),
         ));
         let client = ClientProcess {
+            link_profile: node.link_profile().clone(),
             node,
             checker,
             filter_loader,
@@ -98,7 +101,6 @@ impl Environment {
             refusal_time: None,
             handshake_reply_time: None,
             move_time: None,
-            profile_serial: 0,
             max_check_timeout: Duration::ZERO,
         };
         Ok(Process::Client(Box::new(client)))
@@ -174,7 +176,7 @@ pub(crate) struct ClientProcess {
     pub handshake_reply_time: Option<Time>,
     /// When the client last changed its link profile, or lacked a group that serves it, on the same clock.
     pub move_time: Option<Time>,
-    profile_serial: u32,
+    link_profile: LinkProfile,
     /// The longest timeout that its checks have had.
     pub max_check_timeout: Duration,
 }
@@ -226,9 +228,8 @@ impl Node for ClientProcess {
         } else {
             self.node.handle_timeout(self.read_clock(now), output);
         }
-        let serial = self.node.link_profile().serial;
-        if std::mem::replace(&mut self.profile_serial, serial) != serial || !self.is_profile_served() {
-            self.move_time = Some(now.time);
+        if self.link_profile != *self.node.link_profile() || !self.is_profile_served() {
+            (self.link_profile, self.move_time) = (self.node.link_profile().clone(), Some(now.time));
         }
         self.max_check_timeout = self.max_check_timeout.max(self.checker.get_check_timeout());
     }

@@ -78,8 +78,7 @@ fn draw_plan(seed: u64, may_change_profile: bool) -> SeedPlan {
     if parameters.spec.generation.get_slot_kind() == SlotKind::Located && random.next_below(2) == 0 {
         parameters.use_stripes();
     }
-    // The proxy of an intercepted run knows only the first profile.
-    if random.next_below(5) == 0 && !parameters.is_intercepted && may_change_profile {
+    if random.next_below(5) == 0 && may_change_profile {
         parameters.draw_profile_change(&mut random);
     }
     SeedPlan { schedule, parameters, has_idle_run, run_seed }
@@ -105,11 +104,13 @@ fn run_plan(SeedPlan { schedule, parameters, has_idle_run, run_seed }: SeedPlan)
     tracing::info!("{schedule:?} schedule with {parameters:?}");
     let slot_kind = parameters.spec.generation.get_slot_kind();
     let cell_kind = if is_pool(&parameters) { "pool" } else { "coded cell" };
+    let has_profile_change = parameters.profile_change.is_some();
     let features = [
         ("seeds compared with idle clients", has_idle_run),
         ("seeds with a 30 s tick", parameters.spec.generation.request_interval_ms == 30_000),
         ("seeds with stripes", parameters.spec.generation.get_stripe_count() > 1),
         ("seeds with resizes", parameters.resize_probability > 0.0),
+        ("seeds Malicious with a change of the link profile", schedule == Schedule::Malicious && has_profile_change),
         ("seeds with hundreds of clients", parameters.client_count >= 200),
         ("seeds with misbehaving sessions", parameters.misbehaving_sessions.is_some()),
     ];

@@ -132,6 +132,9 @@ impl Scheduler {
     fn draw_fault(&mut self, simulation: &Simulation) -> Option<Fault> {
         let cluster = simulation.cluster();
         match (self.schedule, self.random.next_below(20)) {
+            (Schedule::Malicious, 0..3) if cluster.parameters().profile_change.is_some() => {
+                Some(Fault::Attack(self.malicious_operator, Attack::ListFalseProfiles))
+            }
             (Schedule::Malicious, 0..10) => {
                 Some(Fault::Attack(self.malicious_operator, choose(&mut *self.random, &Attack::ALL)))
             }

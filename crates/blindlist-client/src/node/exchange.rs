@@ -51,7 +51,7 @@ impl ClientNode {
         self.slots.expire_requests(now, self.links.each_ref().map(OperatorLink::get_serving_mask));
         let mut state = try_lock(&self.shared.state)?;
         let (link_profile, is_moving) = (self.link_profile(), self.profile_state != ProfileState::Settled);
-        let has_changed = (state.link_profile.serial, state.is_moving) != (link_profile.serial, is_moving);
+        let has_changed = (&state.link_profile, state.is_moving) != (link_profile, is_moving);
         if has_changed && self.profile_state != ProfileState::Undrawn {
             self.shared.set_link_profile(&mut state, link_profile, is_moving);
         }

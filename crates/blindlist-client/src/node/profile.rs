@@ -1,7 +1,9 @@
 //! The move of both links to another link profile. The queue, the prefilter, the version and the port stay.
 //!
-//! A client draws its profile once on new links, and again only when one of its groups drains or all are full. It sends
-//! no slot from then until both new groups have admitted it. Every decision follows from received messages.
+//! A client draws its profile once on new links, and again only when one of its groups drains, when all are full, or when
+//! the profile turns out to be a retired root's. It sends no slot from then until both new groups have admitted it. If
+//! there are none, and the drain outlasts the move timeout, it uses the draining groups again. Every decision follows
+//! from time and from received messages.
 
 use std::sync::Arc;
 
@@ -62,8 +64,15 @@ impl ClientNode {
             && previous_state != ProfileState::Moving { is_fallback: true };
         // The listing of the first operator to answer would otherwise decide alone.
         let is_new = previous_state == ProfileState::Undrawn && listings.iter().all(|listing| listing.serial > 0);
-        let needs_choice = is_drained || is_full || is_new;
-        self.profiles.iter_mut().for_each(|profiles| profiles.select_objects(needs_choice));
+        // A statement of the publisher discards the fetched profiles, so a later profile than the first is confirmed again.
+        let is_signed = match previous_serial {
+            0 => Some(true),
+            _ => self.profiles.as_ref().and_then(|profiles| profiles.contains_profile(self.link_profile())),
+        };
+        let needs_choice = is_drained || is_full || is_new || is_signed == Some(false);
+        // Operators that offer no valid profiles must not keep versions out of the lane.
+        let needs_profiles = needs_choice || is_signed.is_none() && !self.is_fetch_urgent;
+        self.profiles.iter_mut().for_each(|profiles| profiles.select_objects(needs_profiles));
         if is_drained && self.slots.has_requests() {
             self.profile_state = ProfileState::Draining;
             return false;
@@ -89,11 +98,15 @@ impl ClientNode {
             (None, state) => state,
         };
         let has_new_profile = drawn
-            .filter(|profile| profile.serial != previous_serial)
+            .filter(|profile| profile != self.link_profile())
             .inspect(|profile| self.set_link_profile(profile))
             .is_some();
         if is_drained {
             self.links.iter_mut().for_each(OperatorLink::expect_restart);
+        }
+        if matches!(self.profile_state, ProfileState::Drained(_)) {
+            let timeout = self.link_profile().get_move_timeout();
+            self.profiles.iter_mut().for_each(|profiles| profiles.record_drain(now, timeout));
         }
         // An operator that lists no common profile gets one join for each listing, and then the pace of the tick.
         let is_interrupted = self.profile_state != previous_state && !self.is_profile_served();

@@ -155,7 +155,7 @@ impl ClientState {
     pub fn set_link_profile(&self, state: &mut QueueState, link_profile: &LinkProfile, is_moving: bool) {
         let default_timeout = get_default_timeout(link_profile);
         let capacity = get_queue_capacity(link_profile, self.fixed_timeout.unwrap_or(default_timeout));
-        let move_time = 2 * (link_profile.request_interval() + link_profile.deadline()) * is_moving.into();
+        let move_time = link_profile.get_move_timeout() * is_moving.into();
         let timeout = self.fixed_timeout.unwrap_or(default_timeout + move_time);
         self.timeout_ns.store(convert_timeout(timeout), Ordering::Relaxed);
         state.queue.set_slot_rate(SlotRate::new(link_profile), capacity, timeout);

@@ -73,9 +73,11 @@ pub(super) struct LeaseTable {
 
 impl LeaseTable {
     /// `lease_counts` runs from the group's own leases to the highest `limit`.
+    ///
+    /// Tickets hold for one link profile. Those of the previous one would displace clients that have moved to the group.
     pub fn new(
         lease_counts: RangeInclusive<usize>,
-        ticket_key: &SecretKey,
+        (ticket_key, profile_serial): (&SecretKey, u32),
         (group_index, member_index): (usize, usize),
         lease_timeout: Duration,
         random: Box<dyn Random>,
@@ -88,7 +90,7 @@ impl LeaseTable {
             own_count,
             limit: own_count,
             address_limit: AddressLimit::new(own_count),
-            mac_key: blake3::derive_key("blindlist ticket v1", &encode(&(ticket_key, group_index))),
+            mac_key: blake3::derive_key("blindlist ticket v1", &encode(&(ticket_key, group_index, profile_serial))),
             offers_upper_half: member_index > 0,
             grace_end: now.time + lease_timeout,
             ticket_lifetime: 4 * lease_timeout,
@@ -247,7 +249,7 @@ mod tests {
     fn create_table(lease_count: usize, position: (usize, usize), start_seconds: u64) -> LeaseTable {
         let key = SecretKey::generate(&mut SeededRandom::new(1));
         let random = Box::new(SeededRandom::new(start_seconds + position.1 as u64));
-        LeaseTable::new(lease_count..=2 * lease_count, &key, position, TIMEOUT, random, get_now(start_seconds))
+        LeaseTable::new(lease_count..=2 * lease_count, (&key, 0), position, TIMEOUT, random, get_now(start_seconds))
     }
 
     fn create_requester(session_index: u32) -> LeaseRequester {

@@ -92,7 +92,7 @@ impl Frontend {
         let lease_limit = LeaseLimit::new(settings);
         let leases = LeaseTable::new(
             settings.leases_per_group as usize..=lease_limit.max_count,
-            ticket_key,
+            (ticket_key, link_profile.serial),
             (group_index, member_index),
             lease_timeout,
             random.fork(),

@@ -175,6 +175,11 @@ impl VersionSet {
         let follow_end = now.time + link_profile.get_follow_time().min(link_profile.freshness() / 2);
         let lasting = self.known.values().filter(|version| follow_end < version.get_expiry());
         let lasting_versions = Vec::from_iter(lasting.map(|version| version.id.get_key()));
+        let is_usable = |version: &&KnownVersion| {
+            now.time < version.get_expiry()
+                && workers.get_coverage(version.id.get_key(), &lasting_versions) != Coverage::Insufficient
+        };
+        let oldest_number = self.known.values().find(is_usable).map(|version| version.id.number);
         // While the workers can serve nothing, all versions stay listed, so that the clients' prefilters stay valid.
         let mut is_newer_served = false;
         for version in self.known.values_mut().rev() {
@@ -185,6 +190,8 @@ impl VersionSet {
                 // With frequent versions, the workers would retire each one before its timeout.
                 let has_successor = Some(version.id.number) < newest_number;
                 let timeout = match coverage {
+                    // The wait keeps clients on an older version. Without one, as after a restart, it would only refuse them.
+                    _ if Some(version.id.number) == oldest_number => Duration::ZERO,
                     Coverage::Complete => Duration::ZERO,
                     Coverage::WithoutSpare => self.rollout_timeout + self.parity_timeout,
                     _ => self.rollout_timeout,

@@ -7,7 +7,9 @@ use blindlist_link::{FRAME_LANE_CHUNK, FRAME_LANE_REQUEST, FrameWriter, LaneSend
 use blindlist_protocol::messages::client::{KeyAnnouncement, ListedVersion, ResponseStatus, SlotHeader};
 use blindlist_protocol::messages::fragments::FragmentHeader;
 use blindlist_protocol::messages::{Message, ObjectName};
-use blindlist_protocol::{ByteArray, Delegated, MAX_LISTED_VERSIONS, Manifest, NodeSecret, VersionId, decode, encode};
+use blindlist_protocol::{
+    ByteArray, Delegated, MAX_LISTED_VERSIONS, Manifest, NodeSecret, ProfileListing, VersionId, decode, encode,
+};
 use blindlist_runtime::Random;
 use blindlist_table::RECORD_SIZE;
 use zerocopy::FromBytes;
@@ -44,10 +46,12 @@ pub enum Attack {
     HideKeyStatements,
     /// Announces key statements that do not exist.
     AnnounceFalseKeyStatements,
+    /// Lists random serials of link profiles, and random groups as moved and draining, in one of four responses.
+    ListFalseProfiles,
 }
 
 impl Attack {
-    /// Every attack that needs no key statement.
+    /// Every attack that needs no key statement and no signed link profiles.
     pub const ALL: [Self; 10] = [
         Self::AlterShares,
         Self::AlterOneBit,
@@ -184,6 +188,9 @@ impl Attacker {
             (Attack::AnnounceFalseKeyStatements, KeyAnnouncement::KIND) => {
                 *body = encode(&KeyAnnouncement { serials: [u16::MAX; 3], ..KeyAnnouncement::default() });
             }
+            (Attack::ListFalseProfiles, ProfileListing::KIND) if self.random.next_below(4) == 0 => {
+                *body = encode(&draw_profile_listing(&mut *self.random));
+            }
             (Attack::ReplayResponses, _) => {
                 let start = self.random.next_below(self.recorded_frames.len() as u64) as usize;
                 let is_similar = |(other_kind, other): &&Frame| other_kind == kind && other.len() == body.len();
@@ -206,6 +213,11 @@ impl Attacker {
             _ => {}
         }
     }
+}
+
+fn draw_profile_listing(random: &mut dyn Random) -> ProfileListing {
+    let [serial, newest_serial, first, count] = [4, 3, 3, 3].map(|end| random.next_below(end) as u32);
+    ProfileListing { serial, newest_serial, draining_groups: (count < 2).then_some((first, count)) }
 }
 
 /// Returns the manifest of an empty list, signed by `secret`.

@@ -184,9 +184,9 @@ impl Node for ProxiedFrontend {
             }
         }
         self.listener.send_handshake_replies(now, output);
+        let timeout = 3 * self.trust.get_link_profiles().get_slowest().get_lease_timeout();
         self.upstreams.retain(|_, upstream| {
-            let is_active =
-                self.listener.get_silence(upstream.session, now) < 3 * self.trust.link_profile().get_lease_timeout();
+            let is_active = self.listener.get_silence(upstream.session, now) < timeout;
             if !is_active {
                 self.listener.close_session(upstream.session);
             }

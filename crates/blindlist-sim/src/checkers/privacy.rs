@@ -6,9 +6,9 @@ use std::net::IpAddr;
 
 use blindlist_dpf::{BLOCK_SIZE, Prg, evaluate_key, get_key_size};
 use blindlist_protocol::messages::client::SlotHeader;
-use blindlist_protocol::{Operator, SavedVersion, SlotFormat, SlotKind, Trust};
+use blindlist_protocol::{Operator, SavedVersion, SlotKind, Trust};
 use blindlist_runtime::Time;
-use blindlist_table::get_candidate_rows;
+use blindlist_table::{SUBTABLE_COUNT, get_candidate_rows};
 use zerocopy::FromBytes;
 
 use crate::adversary::ObservedFrame;
@@ -73,7 +73,7 @@ impl Agreement {
 type SlotName = (IpAddr, Vec<u8>);
 
 pub(crate) struct PrivacyChecker {
-    format: SlotFormat,
+    slot_kind: SlotKind,
     trust: Trust,
     pub trace: Trace,
     /// The keys of each slot, for each operator. A restarted client reuses slot names, so each name has a list.
@@ -82,7 +82,7 @@ pub(crate) struct PrivacyChecker {
 
 impl PrivacyChecker {
     pub fn new(trust: Trust) -> Self {
-        Self { format: trust.link_profile().get_slot_format(), trust, trace: Trace::default(), slots: BTreeMap::new() }
+        Self { slot_kind: trust.link_profile().slot_kind, trust, trace: Trace::default(), slots: BTreeMap::new() }
     }
 
     pub fn record_send(&mut self, send: &SendRecord) {
@@ -133,7 +133,7 @@ impl PrivacyChecker {
             let Some(rows) = self.add_slot(agreements, domain_size, prg, [first, second], real_rows) else { continue };
             let is_real = real_rows.contains(&rows);
             slot_counts[usize::from(!is_real)] += 1;
-            if self.format.kind == SlotKind::Located && !is_real {
+            if self.slot_kind == SlotKind::Located && !is_real {
                 // All eight bits of the sample are the sub-table.
                 dummy_subtables.add_sample(&[u8::MAX * u8::from(rows[0] >= domain_size / 2)], &[true]);
             }
@@ -159,7 +159,7 @@ impl PrivacyChecker {
     fn list_real_points(&self, version: &SavedVersion, hash: &[u8; 32]) -> Vec<Vec<u32>> {
         let [first, second] =
             get_candidate_rows(self.trust.get_layout(version.manifest()).geometry, &version.manifest().seed.0, hash);
-        match self.format.kind {
+        match self.slot_kind {
             SlotKind::Paired => vec![vec![first, second]],
             SlotKind::Located => vec![vec![first], vec![self.get_domain_size(version) / 2 + second]],
         }
@@ -168,15 +168,16 @@ impl PrivacyChecker {
     /// Returns the points that one key chooses from. A located key has both sub-tables, each padded to a power of two of leaves.
     fn get_domain_size(&self, version: &SavedVersion) -> u32 {
         let geometry = self.trust.get_layout(version.manifest()).geometry;
-        match self.format.kind {
+        match self.slot_kind {
             SlotKind::Paired => geometry.row_count(),
             SlotKind::Located => 2 << geometry.depth(),
         }
     }
 
-    /// Returns each key with its padding.
+    /// Returns each key with its padding, which depends on the link profile.
     fn iter_keys<'a>(&self, slot_keys: &'a [u8]) -> impl Iterator<Item = &'a [u8]> + use<'a> {
-        slot_keys.chunks(self.format.get_key_range(0..1).len())
+        let key_count = if self.slot_kind == SlotKind::Paired { SUBTABLE_COUNT } else { 1 };
+        slot_keys.chunks(slot_keys.len() / key_count)
     }
 
     fn check_seeds(&self) -> Result<(), String> {

@@ -37,6 +37,11 @@ impl Simulation {
         self.profile_change = Some(ChangeStep::AddingStripes);
     }
 
+    /// Lets the publisher's root sign the newest profile alone.
+    pub fn finish_profile_change(&mut self) {
+        self.sign_profiles(self.get_link_profiles().finish_change());
+    }
+
     /// Runs until the change has ended.
     pub fn wait_for_profile_change(&mut self) -> Result<(), Violation> {
         let timeout = 3 * self.get_recovery_timeout();
@@ -87,7 +92,7 @@ impl Simulation {
         let spec = &self.cluster.parameters().spec;
         if next_group as usize == spec.cell_count * spec.settings.groups_per_cell {
             self.profile_change = Some(ChangeStep::RemovingStripes);
-            return self.sign_profiles(profiles.finish_change());
+            return self.finish_profile_change();
         }
         let previous = profiles.previous.as_ref().expect("the change is unfinished");
         let end = now + previous.request_interval() + previous.deadline();

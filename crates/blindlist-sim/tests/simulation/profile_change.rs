@@ -88,6 +88,28 @@ fn check_that_is_queued_during_the_drain_of_the_only_group_is_answered() -> Test
 }
 
 #[test]
+fn interrupted_change_of_the_only_group_refuses_no_check_and_can_be_continued() -> TestResult {
+    let mut simulation = start_with_updates(11, create_parameters(4, 1, NEW_TICK))?;
+    simulation.set_update_interval(Some(15 * SECOND));
+    // In the second change, new links must draw the profile that drains.
+    for (serial, tick_ms) in [(1, 5000), (2, 4000)] {
+        simulation.run_for(10 * SECOND)?;
+        simulation.allow_refusals(false);
+        simulation.sign_profile_change(ProfileChange { request_interval_ms: Some(tick_ms), ..NEW_TICK }, 50);
+        simulation.move_groups(&[Party::A, Party::B], 0, 1);
+        simulation.run_for(90 * SECOND)?;
+        simulation.allow_refusals(true);
+        restart_clients(&mut simulation)?;
+        assert_eq!(list_serials(&simulation), [serial - 1; 4]);
+        simulation.move_groups(&[Party::A, Party::B], 1, 0);
+        simulation.finish_profile_change();
+        simulation.run_for(20 * SECOND)?;
+        assert_eq!(list_serials(&simulation), [serial; 4]);
+    }
+    simulation.finish()
+}
+
+#[test]
 fn only_the_clients_of_a_drained_group_change_their_profile() -> TestResult {
     let mut simulation = Simulation::start(4, create_parameters(60, 4, NEW_TICK))?;
     simulation.run_for(10 * SECOND)?;
@@ -251,5 +273,36 @@ fn profiles_of_a_retired_root_that_arrive_before_the_retirement_are_not_drawn() 
     simulation.run_for(60 * SECOND)?;
     assert_eq!(simulation.get_key_serial(frontends[0], Party::Publisher), Some(0));
     assert_eq!(list_serials(&simulation), [0; 24]);
+    Ok(())
+}
+
+#[test]
+fn client_leaves_a_profile_that_it_has_drawn_before_its_root_was_retired() -> TestResult {
+    let mut simulation = Simulation::start(12, create_parameters(16, 2, NEW_TICK))?;
+    let list_ticks = |simulation: &Simulation| {
+        let cluster = simulation.cluster();
+        Vec::from_iter(cluster.list_clients().into_iter().map(|host| cluster.get_client_status(host).unwrap().tick_ms))
+    };
+    simulation.sign_profile_change(NEW_TICK, 100);
+    simulation.move_groups(&[Party::A, Party::B], 1, 0);
+    // Operator A's group 1 still runs the previous profile, and offers another tick under the serial of the new one.
+    let stolen_root = simulation.deployment().root_secrets[Party::Publisher as usize].clone();
+    replace_profiles(&simulation, &stolen_root, |profiles| profiles.newest.request_interval_ms = 5250);
+    simulation.reload_servers(Party::Publisher, |node| {
+        (node.party, node.role, node.index / 2) == (Party::A, Role::Frontend, 1)
+    });
+    replace_profiles(&simulation, &stolen_root, |profiles| profiles.newest.request_interval_ms = 5000);
+    restart_clients(&mut simulation)?;
+    assert!(list_ticks(&simulation).contains(&5250));
+    // Versions continue while both operators still offer the retired root's profiles.
+    retire_publisher_root(&mut simulation);
+    simulation.reload_servers(Party::Publisher, |_| true);
+    simulation.run_for(30 * SECOND)?;
+    simulation.publish_update()?;
+    let newest_root = simulation.deployment().root_secrets[Party::Publisher as usize].clone();
+    replace_profiles(&simulation, &newest_root, |_| {});
+    simulation.reload_servers(Party::Publisher, |_| true);
+    simulation.run_for(30 * SECOND)?;
+    assert_eq!(list_ticks(&simulation), [5000; 16]);
     Ok(())
 }

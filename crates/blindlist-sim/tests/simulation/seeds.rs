@@ -45,6 +45,7 @@ fn every_seed_keeps_every_promise() {
         ("seeds with stripes", 25),
         ("seeds with resizes", 40),
         ("changes of the link profile", 15),
+        ("seeds Malicious with a change of the link profile", 3),
         ("seeds with a 30 s tick", 3),
         ("seeds with hundreds of clients", 3),
         ("seeds with misbehaving sessions", 25),
@@ -87,6 +88,18 @@ fn seed_determines_the_whole_run() {
 #[test]
 fn new_link_profiles_stop_no_staged_resize() {
     assert_eq!(run_seed(334).unwrap().get_count("changes of the link profile"), 1);
+}
+
+/// A session presents a ticket from before its group changed the link profile, for a lease that a client has taken since.
+#[test]
+fn ticket_of_the_previous_link_profile_displaces_no_client() {
+    run_seed(21_002_082).unwrap();
+}
+
+/// Frontends restart while a worker still lacks the only valid version.
+#[test]
+fn restarted_frontend_lists_the_only_valid_version_without_the_rollout_timeout() {
+    run_seed(50_001_358).unwrap();
 }
 
 /// The stores' clocks are slow, and lose more than a step of the simulator within the freshness bound of 200 s.
