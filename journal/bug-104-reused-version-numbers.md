@@ -44,3 +44,5 @@ the versions from 1, no longer finished. Most scenarios and the checks with earl
 It would also have left a copy from between the marker and the publisher's start.
 
 **Since 0.3.0.** [A declared restore](versions-declared-restores.md) replaces this mechanism. That entry has the present tests, and what remains open.
+
+**Closed.** [The design's entry](versions-declared-restores.md#what-remains-of-bug-104-is-a-limit) has what became of the open part, and its present tests.

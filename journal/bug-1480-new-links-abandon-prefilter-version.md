@@ -17,3 +17,5 @@ and the leak is worse than refusals while a mirror lags. For the same reason, th
 is expected to fail, and passes with `--small-deltas`.
 
 **Cost.** Each join fetches up to two more deltas, within the same limit of 3 s.
+
+**Closed.** [The design's entry](link-identity.md#a-lagging-mirror-after-a-large-delta-is-a-limit-bug-1480) has what became of the open part, and its present tests.

@@ -19,3 +19,5 @@ so no rule can accept one and reject the other. Such a client still advances in 
 `stored_clock_offset_counts_only_within_its_boot`, and the unit tests of `ClockSkew`, of which `known_issue_207_*` is expected to fail.
 
 **Cost.** An update without a new version reads the pointer of every source. The state directory has one more file, `clock.skew`, which earlier releases remove.
+
+**Closed.** [The design's entry](prefilter-downloads.md#a-clock-step-during-a-reboot-is-a-limit-bug-207) has what became of the open part, and its present tests.

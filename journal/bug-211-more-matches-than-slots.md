@@ -18,3 +18,5 @@ shows neither a changed threat type nor another entry with the same prefix. Repo
 and `extension/test/safe-browsing.test.js` sends 20 listed URLs. The scenario `many_listed_urls_get_no_matches` is expected to fail.
 
 **Cost.** Such a result omits the least specific matches.
+
+**Closed.** [The design's entry](safe-browsing-callers.md#more-listed-urls-than-slots-is-a-limit-bug-211) has what became of the open part, and its present tests.

@@ -22,3 +22,5 @@ the simulator's response checker and `audit`, which then accepted any number of 
 and `blocked_log_stops_sending`. `response_size_after_restart` is expected to fail.
 
 **Cost.** In such a short tick a request may wait up to one tick. A stalled log reader loses lines.
+
+**Closed.** [The design's entry](schedules.md#joins-and-restarts-are-limits-of-constant-traffic-bugs-409-and-410) has what became of the open part, and its present tests.

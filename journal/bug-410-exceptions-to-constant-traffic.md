@@ -28,3 +28,5 @@ The join follows only a start, a wake or a change of network, which the new link
 **Test.** `known_issue_410_join_has_the_pace_of_later_ticks`.
 
 **Cost.** None.
+
+**Closed.** [The design's entry](schedules.md#joins-and-restarts-are-limits-of-constant-traffic-bugs-409-and-410) has what became of the open part, and its present tests.

@@ -75,3 +75,8 @@ of the process. The machine has 32 vCPUs of an AMD EPYC, at a load average of 60
 | `slow` | First start at 100 kbit/s, while a newer snapshot is published | 68 minutes, 48.5 MB |
 | `late` | A snapshot that is 10 bytes short, with restarts | 97 MB until the budget is used; the refill adds 24 MB a day |
 | `simultaneous --records 500000` | 1,000 agents without delay wake together, four times | 11.3 requests and 100 kB for each wake; `plan` says 12.3 and 113 kB |
+
+## A clock step during a reboot is a limit (bug 207)
+
+A client without links has no trusted time. After a reboot, a clock that is two hours ahead and a mirror that is two hours behind give it the same pointers and the same readings, and a mirror must not be able to hold one device at
+a version of its choice. So it reports `outdated`, and takes only the versions that all such clients take. `pointers_that_look_older_after_a_reboot_count_as_old` replaces `known_issue_207_*`, and runs both cases.

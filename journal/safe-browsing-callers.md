@@ -37,3 +37,8 @@ connections about a third were evicted before they had sent their request, so a 
 
 A record has one type, and merging keeps the highest: malware, phishing, unwanted, other. A filter by rank would be exact for the first three, but `other` passes every
 filter and any type can hide it, so adding a typed feed could make a URL safe. A set of types would change the cell format. So the filter now selects only the label.
+
+## More listed URLs than slots is a limit (bug 211)
+
+Constant traffic gives a client one record in each tick, and a replaced version expires after 20 ticks of `fleet`. A response with more fresh, verified matches does not exist, and one with only some would report the others as safe.
+The scenario `many_listed_urls_get_no_matches` was an expected failure. It now demands every match of 12 URLs across a new version, and for 40 URLs in 20 slots an error that names each.

@@ -66,3 +66,12 @@ response back to keep its rate, and the client took the frontend for dead. A tic
 A pause between key generation and the send gave two requests at the wake, and a pause of over a second counted as silence of
 every frontend, so the client left a healthy group. The prepared request now stands in for the tick that is due, and a client
 subtracts its own pause from the silence.
+
+## Joins and restarts are limits of constant traffic (bugs 409 and 410)
+
+Constant traffic exists to hide lookups and activity. [The exceptions](bug-410-exceptions-to-constant-traffic.md) follow a start, a wake, a change of address, a full service or a frontend's restart, each of which
+the handshake shows anyway. The code that decides them cannot read the queue, and one simulator seed in eight repeats its faults with idle clients and demands the same datagrams at the same times.
+Removing them was tried: without the join's pace the first version took 45 s in place of 0.5 s, and a [full reply after a restart](bug-409-traffic-under-faults.md) made the frontend an amplifier.
+
+So they are no longer listed as bugs, and their tests assert the bounds. `known_issue_410_*` became `dead_frontend_of_the_clients_file_gets_a_join_and_then_one_request_in_every_tick`.
+The scenario `response_size_after_restart` allows four short replies and no other size.

@@ -54,6 +54,15 @@ The simulator ran the 300 new seeds from 900,000 without a failure. 29 of them h
 - The successor of a second `init seed` has a new number, but that seed's own version is number 1 again. It is never served.
 - **Bug 117 stays.** Its open case is a worker directory that only releases without `owner` files have used. No new format can add a key to files that exist, and the first start of a later release writes `owner`.
 
+## What remains of bug 104 is a limit
+
+If every server returns to one old copy, each has the disk and the messages that it had when the copy was made, so nothing but a clock can make it choose another number. The clock was the
+previous design, and lost confirmed versions. A random number would be unique and have no order, which is what the digest beside the number already is.
+
+A client that knows no lost version has the inputs of a client of an intact deployment. One that was away until the served number is two above its own could fetch the manifests in between, but what it
+asks for would show its last version, and so [mark it](bug-847-withheld-version-marks-device.md). It would gain only a refusal: no number repeats for it, and its answers are exact for the version that they name.
+No test had that client. `client_that_is_away_until_the_numbers_have_passed_its_own_answers_from_the_served_list` now shows that nothing of the lost list answers.
+
 ## Tests that changed
 
 In `tests/versions`, every restore now has a certificate, and nodes refill where they used to exit.

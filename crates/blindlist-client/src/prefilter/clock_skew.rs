@@ -75,14 +75,15 @@ mod tests {
         assert_eq!([20_000, 20_300, 20_600].map(|elapsed| estimate_age(skew, elapsed, 0, 7200)), [7200; 3]);
     }
 
+    /// A clock that is ahead and a mirror that lags give the same inputs, so the pointers must count as old.
     #[test]
-    #[should_panic(expected = "current pointers look old")]
-    fn known_issue_207_step_of_the_wall_clock_during_a_reboot_changes_no_age() {
-        let skew = &mut ClockSkew::default();
-        estimate_age(skew, 0, 0, 0);
-        skew.clear_clock_offset();
-        let [.., age] = [300, 600, 900].map(|elapsed| estimate_age(skew, elapsed, 7200, 0));
-        assert_eq!(age, 0, "current pointers look old");
+    fn pointers_that_look_older_after_a_reboot_count_as_old() {
+        for (lead, age) in [(7200, 0), (0, 7200)] {
+            let skew = &mut ClockSkew::default();
+            estimate_age(skew, 0, 0, 0);
+            skew.clear_clock_offset();
+            assert_eq!([7500, 7800, 8100].map(|elapsed| estimate_age(skew, elapsed, lead, age)), [7200; 3]);
+        }
     }
 
     #[test]

@@ -127,6 +127,25 @@ fn client_refuses_an_undeclared_rollback_even_after_the_numbers_have_passed_its_
     }
 }
 
+/// Nothing shows such a client the rollback. No number repeats for it, and nothing of the lost list may answer.
+#[test]
+fn client_that_is_away_until_the_numbers_have_passed_its_own_answers_from_the_served_list() {
+    for (seed, lost_count) in [(1, 1), (2, 6)] {
+        let mut cluster = roll_back_stores(seed, lost_count, 2);
+        let host = cluster.clients[0].0;
+        cluster.world.set_drop_filter(move |sent, _, _| sent.host == host);
+        restart_role(&mut cluster, Role::Frontend, 2);
+        (0..lost_count + 10).for_each(|_| cluster.publish_version());
+        cluster.world.run_for(620 * SECOND);
+        cluster.world.set_drop_filter(|_, _, _| false);
+        cluster.world.run_for(20 * SECOND);
+        // `collect_results` compares every answer with the served history, which lacks host 1,000.
+        [5, 25, 1000].into_iter().for_each(|host| cluster.submit_check(0, host));
+        let results = cluster.collect_results(15 * SECOND);
+        assert_eq!((results.answer_count, results.newest_version), (3, lost_count + 11), "seed={seed}: {results:?}");
+    }
+}
+
 #[test]
 fn status_shows_the_age_of_the_list() {
     let mut cluster = Cluster::start(&create_spec(Profile::Fleet, 1000, 1, 1), 16);
