@@ -30,8 +30,11 @@ pub fn encode_slice(table: &Table, spec: &SliceSpec) -> Vec<u8> {
             let start = range.start + chunk_index * CHUNK_VALUE_COUNT;
             let indices = start..start + output.len() / width;
             if level == 0 {
-                let mut bytes = Vec::with_capacity(indices.len() * stripe.row_size());
-                rows[indices].iter().for_each(|row| stripe.with_row(row, |row| bytes.extend_from_slice(row)));
+                let mut bytes = vec![0; indices.len() * stripe.row_size()];
+                rows[indices]
+                    .iter()
+                    .zip(bytes.chunks_mut(stripe.row_size()))
+                    .for_each(|(row, bytes)| stripe.write_row(row, bytes));
                 return encoder.encode_values(&Vec::from_iter(bytes.chunks(stripe.row_size())), width, output);
             }
             let nodes: Vec<Node> =

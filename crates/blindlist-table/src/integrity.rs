@@ -1,12 +1,12 @@
 //! Checks of a table's memory. The rows, the trees and the placement are redundant, so a changed bit in one of them
 //! contradicts another. The caller compares the roots with the manifest.
 
-use crate::geometry::{CELLS_PER_ROW, LEAF_ROWS};
+use crate::geometry::{CELLS_PER_ROW, LEAF_ROWS, SUBTABLE_COUNT, get_candidate_rows};
 use crate::merkle_tree::MerkleTree;
 use crate::parallel;
 use crate::placement::RowSummary;
 use crate::record::{Change, RECORD_SIZE, get_cell_hash};
-use crate::table::Table;
+use crate::table::{Table, get_subtable_rows};
 
 use zerocopy::{FromZeros, IntoBytes};
 
@@ -19,7 +19,8 @@ impl Table {
     /// Returns whether the rows of the part at `part_index`, and its share of the Merkle nodes, are intact.
     pub fn verify_part(&self, part_index: usize) -> bool {
         let leaf_count = self.geometry.leaf_count() as usize;
-        (part_index * LEAF_ROWS..(part_index + 1) * LEAF_ROWS).all(|row_id| self.verify_row(row_id as u32))
+        let first_row = (part_index % leaf_count * LEAF_ROWS) as u32;
+        self.verify_rows(part_index / leaf_count, &Vec::from_iter(first_row..first_row + LEAF_ROWS as u32))
             && self
                 .iter_trees(part_index / leaf_count)
                 .all(|tree| tree.verify_nodes(part_index % leaf_count, leaf_count))
@@ -36,8 +37,15 @@ impl Table {
         if changes.len() > self.rows.len() / 2 {
             return self.verify_all_parts();
         }
-        let verify_rows = |change: &Change| self.get_row_ids(change.as_hash()).iter().all(|&id| self.verify_row(id));
-        !parallel::map_items(changes, verify_rows).contains(&false)
+        let verify_chunk = |index: usize| {
+            let changes = changes[index * LEAF_ROWS..].iter().take(LEAF_ROWS);
+            let rows =
+                Vec::from_iter(changes.map(|change| get_candidate_rows(self.geometry, &self.seed, change.as_hash())));
+            (0..SUBTABLE_COUNT)
+                .all(|subtable| self.verify_rows(subtable, &Vec::from_iter(rows.iter().map(|rows| rows[subtable]))))
+        };
+        !parallel::map_indices(changes.len().div_ceil(LEAF_ROWS), parallel::is_large(changes.len()), verify_chunk)
+            .contains(&false)
     }
 
     /// Changes one bit of the cell of the record with `hash`, as a memory fault would, for tests.
@@ -51,18 +59,20 @@ impl Table {
         self.trees.iter().filter(move |tree| tree.id.subtable == subtable)
     }
 
-    fn verify_row(&self, row_id: u32) -> bool {
-        let (row, row_count) = (&self.rows[row_id as usize], self.geometry.row_count());
-        let subtable = (row_id / row_count) as usize;
-        // The first tree has the whole row. The row hashes of the stripes are checked against their parents.
-        if !self.iter_trees(subtable).take(1).all(|tree| tree.verify_row(row_id % row_count, row)) {
-            return false;
-        }
+    fn verify_rows(&self, subtable: usize, indices: &[u32]) -> bool {
+        // The first trees have the whole rows. The row hashes of the stripes are checked against their parents.
+        self.trees[subtable].verify_rows(get_subtable_rows(&self.rows, subtable), indices)
+            && indices.iter().all(|&index| self.verify_summary(subtable, index))
+    }
+
+    fn verify_summary(&self, subtable: usize, index: u32) -> bool {
+        let row_id = subtable * self.geometry.row_count() as usize + index as usize;
+        let row = &self.rows[row_id];
         let mut expected = RowSummary::new_zeroed();
         for (column, cell) in row.as_chunks().0.iter().enumerate() {
             get_cell_hash(cell).inspect(|hash| expected.set_alternate(column, self.get_row_ids(hash)[1 - subtable]));
         }
-        expected.as_bytes() == self.placement[row_id as usize].as_bytes()
+        expected.as_bytes() == self.placement[row_id].as_bytes()
     }
 }
 

@@ -7,6 +7,8 @@
 #![cfg_attr(not(feature = "builder"), allow(dead_code, reason = "the builder is the only user of some helpers"))]
 
 #[cfg(feature = "builder")]
+mod batch_hash;
+#[cfg(feature = "builder")]
 mod buffer;
 #[cfg(feature = "builder")]
 mod delta;

@@ -45,11 +45,15 @@ pub(crate) struct TreeId {
 
 /// Hashes a row (`level` 0) or two concatenated child hashes, without the rule for empty subtrees.
 pub(crate) fn hash_position(tree: TreeId, level: u32, index: u32, input: &[u8]) -> Node {
+    blake3::keyed_hash(&create_position_key(tree, level, index), input).into()
+}
+
+pub(crate) fn create_position_key(tree: TreeId, level: u32, index: u32) -> [u8; 32] {
     let mut key = [0; 32];
     key[..25].copy_from_slice(KEY_DOMAIN);
     key[25] = tree.stripe.code();
     key[26] = tree.subtable as u8;
     key[27] = level as u8;
     key[28..].copy_from_slice(&index.to_le_bytes());
-    blake3::keyed_hash(&key, input).into()
+    key
 }

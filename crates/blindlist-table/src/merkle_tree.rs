@@ -1,9 +1,10 @@
 //! The hashes of a whole Merkle tree, and their updates.
 
+use crate::batch_hash::hash_inputs;
 use crate::buffer::Buffer;
 use crate::encoding::xor_arrays;
 use crate::geometry::{Geometry, LEAF_ROWS, Row, get_child_indices, get_parent_index};
-use crate::merkle::{EMPTY_HASH, Node, TreeId, hash_position};
+use crate::merkle::{EMPTY_HASH, Node, TreeId};
 use crate::parallel;
 use crate::stripe::Stripe;
 
@@ -32,21 +33,31 @@ pub fn compute_root<'a>(
     get_stored_value: impl Fn(u32, u32) -> Node,
 ) -> Option<Node> {
     let id = TreeId { stripe, subtable };
-    let mut hashes: Vec<(u32, Node)> = rows.map(|(index, row)| (index, hash_stripe_row(id, index, row))).collect();
+    let rows = Vec::from_iter(rows);
+    let (mut indices, mut hashes) = (Vec::from_iter(rows.iter().map(|row| row.0)), vec![EMPTY_HASH; rows.len()]);
+    hash_inputs((id, 0), stripe.row_size(), &mut hashes, |position, input| {
+        input.copy_from_slice(rows[position].1);
+        rows[position].0
+    });
     for level in 1..=geometry.depth() {
-        hashes.sort_unstable_by_key(|&(index, _)| get_parent_index(level, index));
-        let get_parent = |child: &(u32, Node)| get_parent_index(level, child.0);
-        let hash_parent = |children: &[(u32, Node)]| {
-            let ((index, is_right), hash) = (get_parent(&children[0]), children[0].1);
+        let mut children = Vec::from_iter(indices.iter().map(|&index| get_parent_index(level, index)).zip(&hashes));
+        // The children of a leaf's level form two ascending runs, which a stable sort merges.
+        children.sort_by_key(|child| child.0);
+        let (mut pairs, mut parent_indices) = (Vec::with_capacity(children.len()), Vec::with_capacity(children.len()));
+        for family in children.chunk_by(|left, right| left.0.0 == right.0.0) {
+            let ((index, is_right), &hash) = family[0];
             let sibling = xor_arrays(&hash, &get_stored_value(level, index));
-            let pair = if is_right { [sibling, hash] } else { [hash, sibling] };
-            let is_consistent = children.get(1).is_none_or(|right| right.1 == sibling);
-            is_consistent.then(|| (index, hash_children(id, level, index, pair)))
-        };
-        let families = hashes.chunk_by(|left, right| get_parent(left).0 == get_parent(right).0);
-        hashes = families.map(hash_parent).collect::<Option<_>>()?;
+            if family.get(1).is_some_and(|right| *right.1 != sibling) {
+                return None;
+            }
+            pairs.push(if is_right { [sibling, hash] } else { [hash, sibling] });
+            parent_indices.push(index);
+        }
+        indices = parent_indices;
+        hashes.truncate(indices.len());
+        hash_pairs((id, level), &mut hashes, |position| (indices[position], pairs[position]));
     }
-    hashes.first().map(|&(_, root)| root)
+    hashes.first().copied()
 }
 
 /// The hashes of all nodes of one sub-table.
@@ -67,11 +78,13 @@ impl MerkleTree {
     /// Computes every hash from the sub-table's `rows`.
     pub(crate) fn hash_all_rows(&mut self, rows: &[Row]) {
         let id = self.id;
-        fill_level(&mut self.levels[0], |index| hash_row(id, index, &rows[index as usize]));
+        fill_chunks(&mut self.levels[0], |first, hashes| hash_rows(id, rows, hashes, |offset| (first + offset) as u32));
         for level in 1..self.levels.len() {
             let (lower_levels, upper_levels) = self.levels.split_at_mut(level);
             let children: &[Node] = &lower_levels[level - 1];
-            fill_level(&mut upper_levels[0], |index| hash_node(id, level as u32, index, children));
+            fill_chunks(&mut upper_levels[0], |first, hashes| {
+                hash_nodes((id, level as u32), children, hashes, |offset| (first + offset) as u32);
+            });
         }
     }
 
@@ -80,7 +93,8 @@ impl MerkleTree {
         let id = self.id;
         let mut node_diffs = Vec::new();
         let mut indices = row_indices.to_vec();
-        let mut hashes = parallel::map_items(&indices, |&index| hash_row(id, index, &rows[index as usize]));
+        let mut hashes = vec![EMPTY_HASH; indices.len()];
+        fill_chunks(&mut hashes, |first, hashes| hash_rows(id, rows, hashes, |offset| indices[first + offset]));
         for level in 1..self.levels.len() as u32 {
             let mut parents: Vec<u32> = indices.iter().map(|&index| get_parent_index(level, index).0).collect();
             parents.sort_unstable();
@@ -92,23 +106,30 @@ impl MerkleTree {
                 node_diffs.push(NodeDiff { subtable: id.subtable, level, index, difference });
             }
             let children: &[Node] = &self.levels[level as usize - 1];
-            hashes = parallel::map_items(&parents, |&index| hash_node(id, level, index, children));
+            hashes.truncate(parents.len());
+            fill_chunks(&mut hashes, |first, hashes| {
+                hash_nodes((id, level), children, hashes, |offset| parents[first + offset])
+            });
             indices = parents;
         }
         self.set_hashes(self.levels.len() as u32 - 1, &indices, &hashes);
         node_diffs
     }
 
-    /// Returns whether `row` has the hash that the tree holds for the row at `index`.
-    pub(crate) fn verify_row(&self, index: u32, row: &Row) -> bool {
-        hash_row(self.id, index, row) == self.levels[0][index as usize]
+    /// Returns whether the sub-table's `rows` at `indices` have the hashes that the tree holds.
+    pub(crate) fn verify_rows(&self, rows: &[Row], indices: &[u32]) -> bool {
+        let mut hashes = vec![EMPTY_HASH; indices.len()];
+        hash_rows(self.id, rows, &mut hashes, |position| indices[position]);
+        indices.iter().zip(&hashes).all(|(&index, hash)| self.levels[0][index as usize] == *hash)
     }
 
     /// Returns whether one of `part_count` equal parts of each level's nodes matches their children.
     pub(crate) fn verify_nodes(&self, part_index: usize, part_count: usize) -> bool {
         (1..).zip(self.levels.windows(2)).all(|(level, pair)| {
             let [start, end] = [part_index, part_index + 1].map(|index| pair[1].len() * index / part_count);
-            (start..end).all(|index| hash_node(self.id, level, index as u32, &pair[0]) == pair[1][index])
+            let mut hashes = vec![EMPTY_HASH; end - start];
+            hash_nodes((self.id, level), &pair[0], &mut hashes, |offset| (start + offset) as u32);
+            hashes == pair[1][start..end]
         })
     }
 
@@ -140,32 +161,37 @@ impl MerkleTree {
     }
 }
 
-fn fill_level(nodes: &mut [Node], compute_hash: impl Fn(u32) -> Node + Sync) {
-    let is_parallel = parallel::is_large(nodes.len());
-    parallel::map_chunks(nodes, LEAF_ROWS, is_parallel, |first_index, chunk| {
-        for (index, node) in (first_index as u32..).zip(chunk) {
-            *node = compute_hash(index);
-        }
-    });
+/// Calls `fill_chunk(position of the chunk's first hash, chunk)` for each chunk of `hashes`.
+fn fill_chunks(hashes: &mut [Node], fill_chunk: impl Fn(usize, &mut [Node]) + Sync) {
+    let is_parallel = parallel::is_large(hashes.len());
+    parallel::map_chunks(hashes, LEAF_ROWS, is_parallel, fill_chunk);
 }
 
 fn get_child_hashes(level: u32, index: u32, children: &[Node]) -> [Node; 2] {
     get_child_indices(level, index).map(|child| children.get(child as usize).copied().unwrap_or(EMPTY_HASH))
 }
 
-/// Hashes the form that the whole `row` has in the tree's stripe.
-fn hash_row(id: TreeId, index: u32, row: &Row) -> Node {
-    id.stripe.with_row(row, |row| hash_stripe_row(id, index, row))
+/// Hashes the form that the whole `rows` have in the tree's stripe. `get_index` maps a position in `hashes` to its row.
+fn hash_rows(id: TreeId, rows: &[Row], hashes: &mut [Node], get_index: impl Fn(usize) -> u32) {
+    hash_inputs((id, 0), id.stripe.row_size(), hashes, |position, input| {
+        let index = get_index(position);
+        id.stripe.write_row(&rows[index as usize], input);
+        index
+    });
 }
 
-fn hash_stripe_row(id: TreeId, index: u32, row: &[u8]) -> Node {
-    if *row == [0; size_of::<Row>()][..row.len()] { EMPTY_HASH } else { hash_position(id, 0, index, row) }
+/// As [`hash_rows`], for the parents of `children`.
+fn hash_nodes(level: (TreeId, u32), children: &[Node], hashes: &mut [Node], get_index: impl Fn(usize) -> u32) {
+    hash_pairs(level, hashes, |position| {
+        (get_index(position), get_child_hashes(level.1, get_index(position), children))
+    });
 }
 
-fn hash_node(id: TreeId, level: u32, index: u32, children: &[Node]) -> Node {
-    hash_children(id, level, index, get_child_hashes(level, index, children))
-}
-
-fn hash_children(id: TreeId, level: u32, index: u32, hashes: [Node; 2]) -> Node {
-    if hashes == [EMPTY_HASH; 2] { EMPTY_HASH } else { hash_position(id, level, index, hashes.as_flattened()) }
+/// `get_node` maps a position in `hashes` to the index of its node and the hashes of that one's children.
+fn hash_pairs(level: (TreeId, u32), hashes: &mut [Node], get_node: impl Fn(usize) -> (u32, [Node; 2])) {
+    hash_inputs(level, size_of::<[Node; 2]>(), hashes, |position, input| {
+        let (index, pair) = get_node(position);
+        input.copy_from_slice(pair.as_flattened());
+        index
+    });
 }

@@ -72,25 +72,28 @@ impl Stripe {
         self.row_size() + NODE_SIZE * geometry.depth() as usize
     }
 
-    /// Passes this stripe's form of `row` to `consume`.
-    pub fn with_row<T>(self, row: &[u8; ROW_SIZE], consume: impl FnOnce(&[u8]) -> T) -> T {
-        if self == Self::WHOLE { consume(row) } else { consume(&self.derive_row(row)) }
-    }
-
-    /// Returns the row of a stripe other than [`Self::WHOLE`].
-    pub(crate) fn derive_row(self, row: &Row) -> [u8; STRIPE_ROW_SIZE] {
-        let mut output = [0; STRIPE_ROW_SIZE];
+    /// Fills the [`Stripe::row_size`] bytes of `output` with this stripe's form of `row`.
+    pub fn write_row(self, row: &[u8; ROW_SIZE], output: &mut [u8]) {
+        if self == Self::WHOLE {
+            return output.copy_from_slice(row);
+        }
         for (output, cell) in output.as_chunks_mut::<CELL_SIZE>().0.iter_mut().zip(row.as_chunks::<RECORD_SIZE>().0) {
             let chunk_index = self.get_chunk_index(cell[RECORD_HEADER_SIZE - 1]);
             output[..HEADER_SIZE].copy_from_slice(&cell[OMITTED_SIZE..RECORD_HEADER_SIZE]);
             output[HEADER_SIZE..].copy_from_slice(&cell[RECORD_HEADER_SIZE + chunk_index * CHUNK_SIZE..][..CHUNK_SIZE]);
         }
+    }
+
+    /// Returns the row of a stripe other than [`Self::WHOLE`].
+    pub(crate) fn derive_row(self, row: &Row) -> [u8; STRIPE_ROW_SIZE] {
+        let mut output = [0; STRIPE_ROW_SIZE];
+        self.write_row(row, &mut output);
         output
     }
 
     fn get_chunk_index(self, detail_size: u8) -> usize {
         let chunk_count = usize::from(detail_size).div_ceil(CHUNK_SIZE).next_power_of_two();
-        self.index() % chunk_count
+        self.index() & (chunk_count - 1)
     }
 
     /// Returns what the verified `row` holds of the record with `hash`.

@@ -157,7 +157,8 @@ impl Table {
 
     /// Like [`Table::read_row_answer`], for one of the table's stripes.
     pub fn read_stripe_answer(&self, stripe: Stripe, subtable: usize, row: u32) -> Vec<u8> {
-        let mut answer = stripe.with_row(&get_subtable_rows(&self.rows, subtable)[row as usize], <[u8]>::to_vec);
+        let mut answer = vec![0; stripe.row_size()];
+        stripe.write_row(&get_subtable_rows(&self.rows, subtable)[row as usize], &mut answer);
         for level in 1..=self.geometry.depth() {
             answer.extend(self.get_node(stripe, subtable, level, self.geometry.get_ancestor_index(row, level)));
         }

@@ -466,7 +466,8 @@ impl List {
         // Records are placed by a hash, so the first rows are a uniform sample.
         let rows = &self.table.get_rows(0).as_chunks().0[..DENSITY_SAMPLE_ROW_COUNT];
         let stripe = Stripe::new(self.table.stripe_count(), 0);
-        let sample: Vec<u8> = rows.iter().flat_map(|row| stripe.with_row(row, <[u8]>::to_vec)).collect();
+        let mut sample = vec![0; rows.len() * stripe.row_size()];
+        rows.iter().zip(sample.chunks_mut(stripe.row_size())).for_each(|(row, output)| stripe.write_row(row, output));
         let density = sample.iter().filter(|&&byte| byte != 0).count() as f64 / sample.len() as f64;
         ListSummary { patch_floor, slice_floor, staged_row_count, density, layout: Some(get_layout(&self.table)) }
     }

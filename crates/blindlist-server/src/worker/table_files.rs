@@ -13,7 +13,8 @@ use blindlist_protocol::{
     ByteArray, Digest, Manifest, OperatorSettings, Trust, TrustAnchors, VersionId, decode_prefix, encode,
 };
 use blindlist_runtime::Disk;
-use blindlist_scan::{Slice, encode_slice};
+use blindlist_scan::{Slice, SliceSpec, encode_slice};
+use rayon::prelude::*;
 
 use super::owner_file;
 use super::table::{Difference, Table, VersionLabel, VersionSlices};
@@ -27,6 +28,11 @@ const MAGIC: &[u8] = b"blindlist slice file 2\n";
 /// The only file of format 1, which has an uncompressed slice in place of the object.
 const FORMAT_1_NAME: &str = "slice";
 const FORMAT_1_MAGIC: &[u8] = b"blindlist slice file 1\n";
+
+/// The bytes of the slices that are converted at the same time, since LZ4 gives each only one thread.
+const MAX_PARALLEL_SIZE: usize = 3 << 29;
+/// Smaller slices are not worth waking the thread pool.
+const MIN_PARALLEL_SLICE_SIZE: usize = 4 << 20;
 
 /// The version in the file's name, and the checksum.
 type FileHeader = (VersionId, Digest);
@@ -80,6 +86,10 @@ fn get_patch_name(version: VersionId) -> String {
     format!("{}.patches", get_stem(version))
 }
 
+fn count_parallel_slices(spec: &SliceSpec) -> usize {
+    if spec.encoded_size() < MIN_PARALLEL_SLICE_SIZE { 1 } else { (MAX_PARALLEL_SIZE / spec.encoded_size()).max(1) }
+}
+
 /// Returns one slice of the base of `table`, as its file holds it.
 pub(super) fn compress_slice(table: &Table, slice_index: usize) -> Vec<u8> {
     compress_part(|writer| table.read_slice(slice_index).write_encoded(writer))
@@ -127,9 +137,12 @@ impl TableFiles {
         };
         tracing::info!(version = manifest.number, "importing the seed file");
         let format = self.formats.create_format(Some(&manifest)).map_err(io::Error::other)?;
-        for (slice_index, spec) in format.specs.iter().enumerate() {
-            let part = compress_part(|writer| writer.write_all(&encode_slice(&table, spec)));
-            self.save_slice_part(&manifest, slice_index, &part)?;
+        for group in Vec::from_iter(format.specs.iter().enumerate()).chunks(count_parallel_slices(&format.specs[0])) {
+            let compress =
+                |&(_, spec): &(usize, _)| compress_part(|writer| writer.write_all(&encode_slice(&table, spec)));
+            for (&(slice_index, _), part) in group.iter().zip(group.par_iter().map(compress).collect::<Vec<_>>()) {
+                self.save_slice_part(&manifest, slice_index, &part)?;
+            }
         }
         self.disk.remove_file(SEED_FILE_NAME)
     }
@@ -146,7 +159,7 @@ impl TableFiles {
         Ok(stored.add_patch_file(manifest.compute_id(), &parts))
     }
 
-    /// Loads the newest complete base and its patches, one file at a time.
+    /// Loads the newest complete base and its patches.
     pub fn load_table(&self) -> LoadResult {
         let mut error = None;
         let table = self.load_base_and_patches(&mut error);
@@ -176,22 +189,25 @@ impl TableFiles {
             (stored, label) = (stored.add_patch_file(next_label.id, &difference.list_parts()), next_label);
         }
         let version = VersionSlices::create_table(format, label, slices);
-        version.table.verify_all_leaves().map_err(io::Error::other)?;
+        // `load_base` has verified each slice against the manifest, if it has one.
+        if stored.patch_file_count > 0 {
+            version.table.verify_all_leaves().map_err(io::Error::other)?;
+        }
         Ok(Some((version, stored)))
     }
 
     fn load_base(&self, names: &BTreeSet<String>) -> io::Result<Option<(VersionLabel, Vec<Slice>)>> {
         for stem in names.iter().filter_map(|name| name.strip_suffix(".slice0")).rev() {
-            let load_slice = |slice_index| {
-                self.read_object(&get_slice_name(stem, slice_index), |object| {
-                    Ok((self.formats.read_slice(slice_index, &object)?, object.manifest))
-                })
-            };
-            let (first, manifest) = load_slice(0)?;
+            let first_name = get_slice_name(stem, 0);
+            let (first, manifest) =
+                self.read_object(&first_name, |object| Ok((self.formats.read_slice(0, &object)?, object.manifest)))?;
             let other_indices = 1..self.formats.count_slices(Some(&manifest));
-            if other_indices.clone().all(|index| names.contains(&get_slice_name(stem, index))) {
-                let others = other_indices.map(|index| load_slice(index).map(|(slice, _)| slice));
-                let slices = [Ok(first)].into_iter().chain(others).collect::<io::Result<_>>()?;
+            let others = Vec::from_iter(other_indices.map(|index| (index, get_slice_name(stem, index))));
+            if others.iter().all(|(_, name)| names.contains(name)) {
+                let mut slices = vec![first];
+                for group in others.chunks(count_parallel_slices(&slices[0].spec())) {
+                    slices.extend(self.load_slices(manifest.compute_id(), group)?);
+                }
                 return Ok(Some((VersionLabel::new(manifest), slices)));
             }
         }
@@ -200,7 +216,21 @@ impl TableFiles {
             let [spec] = specs[..] else { return Err(TableError::Malformed) };
             Ok((VersionLabel { id, manifest: None }, vec![Slice::load(backend, spec, body)?]))
         };
-        names.contains(FORMAT_1_NAME).then(|| self.read_file(FORMAT_1_NAME, FORMAT_1_MAGIC, load_format_1)).transpose()
+        let load_file =
+            || self.parse_file(FORMAT_1_NAME, &self.disk.read_file(FORMAT_1_NAME)?, FORMAT_1_MAGIC, load_format_1);
+        names.contains(FORMAT_1_NAME).then(load_file).transpose()
+    }
+
+    /// Loads the slices of `version` with the indices and names in `files`. It reads them in order, and decodes them in parallel.
+    fn load_slices(&self, version: VersionId, files: &[(usize, String)]) -> io::Result<Vec<Slice>> {
+        let contents = files.iter().map(|(_, name)| self.disk.read_file(name)).collect::<io::Result<Vec<_>>>()?;
+        let parse_slice = |((index, name), contents): (&(usize, String), Vec<u8>)| {
+            self.parse_object(name, &contents, |object| {
+                let is_same_version = object.manifest.compute_id() == version;
+                if is_same_version { self.formats.read_slice(*index, &object) } else { Err(TableError::Malformed) }
+            })
+        };
+        files.par_iter().zip(contents).map(parse_slice).collect()
     }
 
     /// Writes one compressed slice of a base. The file of the last slice replaces all files of other versions.
@@ -245,16 +275,25 @@ impl TableFiles {
         name: &str,
         parse: impl FnOnce(SliceObject<'_>) -> Result<T, TableError>,
     ) -> io::Result<T> {
-        self.read_file(name, MAGIC, |_, body| parse(SliceObject::decode(body).ok_or(TableError::Malformed)?))
+        self.parse_object(name, &self.disk.read_file(name)?, parse)
     }
 
-    fn read_file<T>(
+    fn parse_object<T>(
         &self,
         name: &str,
+        contents: &[u8],
+        parse: impl FnOnce(SliceObject<'_>) -> Result<T, TableError>,
+    ) -> io::Result<T> {
+        self.parse_file(name, contents, MAGIC, |_, body| parse(SliceObject::decode(body).ok_or(TableError::Malformed)?))
+    }
+
+    fn parse_file<T>(
+        &self,
+        name: &str,
+        contents: &[u8],
         magic: &[u8],
         parse: impl FnOnce(VersionId, &[u8]) -> Result<T, TableError>,
     ) -> io::Result<T> {
-        let contents = self.disk.read_file(name)?;
         let ((version, _), body) = contents
             .strip_prefix(magic)
             .and_then(|rest| decode_prefix::<FileHeader>(rest).ok())
