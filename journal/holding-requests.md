@@ -59,7 +59,7 @@ which needs no click. "Check again" keeps its test with a silent operator. New a
 
 ## Overhead
 
-`extension/test/measure-gate.js --prefilter` loads a page with 100 scripts from 10 hosts over HTTP/1.1. The target was at most 10% or 30 ms more, and **it is missed**.
+`extension/test/measure-gate.js` loads a page with 100 scripts from 10 hosts over HTTP/1.1. The target was at most 10% or 30 ms more, and **it is missed**.
 These are the medians of 11 loads in three alternating rounds, in ms, with a debug build of the agent. The browser, the site and the cluster had 4 vCPUs of a Zen 5 at a raised priority,
 but the machine's load average was 130 to 340. An idle machine was not measured.
 
@@ -106,6 +106,52 @@ The whole benchmark then gave these medians on the same CPUs, each before and af
 | Firefox, 30 ms | 313, 313, 323 | 552, 590, 591 | 316, 315, 330 | 444, 443, 429 |
 
 Batches halve the overhead in Firefox, and change little in Chromium. The empty listener alone adds 45 to 90 ms, so no gate meets the target of 30 ms on this machine. Only holding fewer kinds of request would, and that lets listed scripts load.
+
+### Batches by response
+
+The relay's count of writes showed about 35 frames for a page in Firefox. A busy browser delivers only two or three requests in 10 ms, so it got the most messages when it could afford the fewest.
+The next batch now goes out at the response to the previous one, or after 100 ms if the agent sends nothing, as it can without a prefilter. An idle browser never waits, and a busy one sends larger batches. No verdict is cached.
+
+The benchmark now keeps one browser for each variant, and they alternate at every load: in consecutive runs the machine's load moved a median by more than the gate does.
+They share one cluster with a tick of 5 s. One with the default tick takes about half a CPU, and the figures above include that competition.
+
+These are medians of 9 loads, in ms, on 2 vCPUs of the Zen 5 that builds also used, at a raised priority and a load average of 96 to 129, with the `dev` build.
+"Added" is the median of the differences from the load without an extension in the same round, with its quartiles. The CPU time is that of the browser and the relays. The agent's was 10 ms at most.
+
+| Browser, server delay | Variant | Wall time | Added | CPU time |
+|---|---|---|---|---|
+| Firefox, 0 ms | No extension | 745 | | 790 |
+| | Empty listener | 784 | 106 (4, 130) | 840 |
+| | Batches of 10 ms | 1,216 | 483 (335, 669) | 1,420 |
+| | **Batches by response** | 840 | 183 (163, 218) | 980 |
+| Firefox, 30 ms | No extension | 768 | | 800 |
+| | Empty listener | 895 | 214 (116, 301) | 940 |
+| | Batches of 10 ms | 1,254 | 419 (172, 702) | 1,340 |
+| | **Batches by response** | 890 | 173 (9, 369) | 1,000 |
+| Chromium, 0 ms | No extension | 746 | | 950 |
+| | Empty listener | 871 | 158 (17, 170) | 1,080 |
+| | Batches of 10 ms | 926 | 134 (91, 328) | 1,140 |
+| | **Batches by response** | 917 | 187 (109, 243) | 1,210 |
+| Chromium, 30 ms | No extension | 987 | | 990 |
+| | Empty listener | 1,089 | 122 (31, 248) | 1,100 |
+| | Batches of 10 ms | 1,149 | 173 (-54, 324) | 1,160 |
+| | **Batches by response** | 1,185 | 148 (-13, 350) | 1,220 |
+
+**The target is still missed**: the gate adds 15 to 25%, and the empty listener alone 12 to 28%. Our share, above that listener, is -5 to 96 ms between the medians of wall time, and 60 to 140 ms of CPU time.
+In Firefox it was 360 to 430 ms and 400 to 580 ms. In Chromium the change gains nothing, and its CPU time was 60 to 70 ms higher, with overlapping quartiles.
+The quartiles are as wide as our share, and an idle machine is still not measured. Nor is a real round trip: the kernel had no `netem`, and the server's delay does not apply to the handshake.
+
+Two earlier runs in Firefox, on 4 vCPUs that other tests also used, chose the design. These are the CPU times at the two delays:
+
+| Variant | First run | Second run |
+|---|---|---|
+| No checks of subresources | 820, 760 | 1,270, 830 |
+| Batches of 10 ms | 1,160, 980 | 1,690, 1,110 |
+| Batches of 40 ms | | 1,400, 1,220 |
+| At the response, or after 10 ms | 1,160, 980 | |
+| At the response, or after 100 ms | | 1,260, 850 |
+
+The wrong guess was that the wait of 10 ms was the cost. Sending earlier gained nothing, and sending less often did.
 
 ## Tests
 
