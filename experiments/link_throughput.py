@@ -55,6 +55,22 @@ def run_program(command: str, cpus: list[int] = CPUS) -> None:
         raise SystemExit(f"`{command}` exited with {result.returncode}: {result.stderr[-1000:]}")
 
 
+def read_pid(name: str) -> int:
+    return int(json.loads(Path(f"c/run/{name}.pid").read_text())["pid"])
+
+
+def read_resident_mb(pid: int) -> int:
+    return int(re.findall(r"VmRSS:\s*(\d+)", Path(f"/proc/{pid}/status").read_text())[0]) // 1024
+
+
+def stop_load(load: subprocess.Popen[str]) -> None:
+    """Exits if any answer was wrong."""
+    load.send_signal(signal.SIGINT)
+    summary = json.loads(load.communicate()[0].splitlines()[-1])
+    if summary["wrong_answers"] or summary["stale_versions"] or summary["slots"]["invalid"]:
+        raise SystemExit(f"load reported {summary}")
+
+
 def start_cluster(options: argparse.Namespace, session_count: int) -> int:
     """Returns the ID of the measured process."""
     lease_count = int(session_count / options.groups * (1.02 if options.groups == 1 else 1.05))
@@ -67,7 +83,7 @@ def start_cluster(options: argparse.Namespace, session_count: int) -> int:
         f"--set generation.slots_per_request={options.slots} {f'--stripes {options.stripes}' if options.stripes else ''}",
         CPUS[options.own_cpus :],
     )
-    pid = int(json.loads(Path(f"c/run/{name}.pid").read_text())["pid"])
+    pid = read_pid(name)
     run_program(f"taskset --all-tasks --pid --cpu-list {','.join(map(str, CPUS[: options.own_cpus]))} {pid}")
     return pid
 
@@ -122,11 +138,10 @@ def measure_step(options: argparse.Namespace, load: subprocess.Popen[str], pid: 
     # Sessions that send too few slots must not pass.
     share = on_time_count / (due_count if finished_count < 0.97 * due_count else finished_count)
     process_rate = rate / (options.groups if options.role == "frontend" else options.workers)
-    resident_kb = re.findall(r"VmRSS:\s*(\d+)", Path(f"/proc/{pid}/status").read_text())[0]
     print(
         f"{rate} slots/s: {share:.2%} on time, {1e6 * (link + send) / process_rate:.2f} us/slot, link {link:.0%}, "
-        f"send {send:.0%}, other {other:.0%}, {int(resident_kb) // 1024} MB; "
-        f"generator {max(sample['generator_vcpus'] for sample in samples):.1f} CPUs, "
+        f"send {send:.0%}, other {other:.0%}, {read_resident_mb(pid)} MB; "
+        f"generator {1e6 * sum(sample['generator_vcpus'] for sample in samples) / due_count:.0f} us/slot, "
         f"{max(sample['max_link_lateness_ms'] for sample in samples):.0f} ms late, "
         f"{sum(sample['socket_drops'] for sample in samples)} drops",
         flush=True,
@@ -141,25 +156,17 @@ def run_steps(options: argparse.Namespace) -> None:
         join_seconds = (count - previous) // ADMISSION_RATE + 2 * options.tick_seconds + 3
         end_seconds.append(end_seconds[-1] + join_seconds + options.window_seconds)
     pid = start_cluster(options, session_counts[-1])
-    with start_load(options, session_counts, end_seconds) as load:
-        try:
-            passed_rates = [
-                rate
-                for rate, end in zip(options.rates, end_seconds, strict=True)
-                if measure_step(options, load, pid, rate, end)
-            ]
-            if options.perf_data:
-                run_program(f"perf record -e cpu-clock -F 4999 -p {pid} -o {options.perf_data} -- sleep 3")
-        finally:
-            load.send_signal(signal.SIGINT)
-        summary = json.loads(load.communicate()[0].splitlines()[-1])
-    if summary["wrong_answers"] or summary["stale_versions"] or summary["slots"]["invalid"]:
-        raise SystemExit(f"load reported {summary}")
+    load = start_load(options, session_counts, end_seconds)
+    steps = zip(options.rates, end_seconds, strict=True)
+    passed_rates = [rate for rate, end in steps if measure_step(options, load, pid, rate, end)]
+    if options.perf_data:
+        run_program(f"perf record -e cpu-clock -F 4999 -p {pid} -o {options.perf_data} -- sleep 3")
+    stop_load(load)
     print(f"capacity {max(passed_rates, default=0)} slots/s")
 
 
-def main() -> None:
-    options = parse_options()
+def enter_namespaces(has_offload: bool = True) -> None:
+    """Runs this program again in new namespaces and a temporary directory, and returns only there."""
     if os.getpid() != 1:
         # The end of a PID namespace's first process ends the cluster too.
         with tempfile.TemporaryDirectory() as directory:
@@ -167,7 +174,13 @@ def main() -> None:
             environment = os.environ | {"LINK_THROUGHPUT_DIRECTORY": directory}
             sys.exit(subprocess.call([*namespaces, sys.executable, *sys.argv], env=environment))
     os.chdir(os.environ["LINK_THROUGHPUT_DIRECTORY"])
-    run_program(f"ip link set lo up mtu 1500 {'gso_max_segs 1' if options.no_offload else ''}")
+    run_program(f"ip link set lo up mtu 1500 {'' if has_offload else 'gso_max_segs 1'}")
+    print("CPU family", re.findall(r"cpu family\s*: (\d+)", Path("/proc/cpuinfo").read_text())[0])
+
+
+def main() -> None:
+    options = parse_options()
+    enter_namespaces(has_offload=not options.no_offload)
     run_steps(options)
 
 
