@@ -13,8 +13,8 @@ use super::socket::Socket;
 use crate::{Node, PREFETCH_COUNT, SocketIndex, read_clock};
 
 pub(super) const MESSAGES_PER_RECEIVE: usize = 16;
-/// Holds any UDP payload, so no message is truncated.
-const MESSAGE_CAPACITY: usize = 1 << 16;
+/// Holds any UDP payload, so no message is truncated. With a power of two, all messages would share their cache sets.
+const MESSAGE_CAPACITY: usize = (1 << 16) + 21 * 64;
 
 /// One or more datagrams from one source. All but the last have `segment_size` bytes.
 struct Message {
