@@ -44,6 +44,8 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--window-seconds", type=int, default=6, help="the measured end of a step")
     parser.add_argument("--no-offload", action="store_true", help="make the kernel segment each message in software")
     parser.add_argument("--own-cpus", type=int, default=1, help="for the measured process")
+    parser.add_argument("--cpu-share", type=float, default=1, help="of its first CPU; a busy loop takes the rest")
+    parser.add_argument("--overload", action="append", default=[], help="the name of a further process for those CPUs")
     parser.add_argument("--perf-data", type=os.path.abspath, help="record the last step with `perf` to this file")
     return parser.parse_args()
 
@@ -84,8 +86,22 @@ def start_cluster(options: argparse.Namespace, session_count: int) -> int:
         CPUS[options.own_cpus :],
     )
     pid = read_pid(name)
-    run_program(f"taskset --all-tasks --pid --cpu-list {','.join(map(str, CPUS[: options.own_cpus]))} {pid}")
+    for moved_pid in [pid, *map(read_pid, options.overload)]:
+        run_program(f"taskset --all-tasks --pid --cpu-list {','.join(map(str, CPUS[: options.own_cpus]))} {moved_pid}")
     return pid
+
+
+def limit_cpu_share(share: float) -> None:
+    """Leaves `share` of each millisecond of the first CPU to other processes, until this one ends."""
+    if share == 1 or os.fork():
+        return
+    os.sched_setaffinity(0, CPUS[:1])
+    os.sched_setscheduler(0, os.SCHED_FIFO, os.sched_param(50))
+    while True:
+        end_time = time.monotonic() + 0.001 * (1 - share)
+        while time.monotonic() < end_time:
+            pass
+        time.sleep(0.001 * share)
 
 
 def start_load(options: argparse.Namespace, session_counts: list[int], end_seconds: list[int]) -> subprocess.Popen[str]:
@@ -157,6 +173,8 @@ def run_steps(options: argparse.Namespace) -> None:
         end_seconds.append(end_seconds[-1] + join_seconds + options.window_seconds)
     pid = start_cluster(options, session_counts[-1])
     load = start_load(options, session_counts, end_seconds)
+    wait_for_samples(load, 1)
+    limit_cpu_share(options.cpu_share)
     steps = zip(options.rates, end_seconds, strict=True)
     passed_rates = [rate for rate, end in steps if measure_step(options, load, pid, rate, end)]
     if options.perf_data:

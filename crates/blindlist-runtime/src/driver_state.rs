@@ -17,7 +17,7 @@ pub struct DriverCounters {
     pub received_bytes: AtomicU64,
     /// Datagrams that the kernel refused, for example because the send buffer was full or no route exists.
     pub send_errors: AtomicU64,
-    /// Packets that the kernel dropped because a receive buffer was full. One packet may hold several datagrams.
+    /// Packets that the kernel dropped because a receive buffer was full, or to shed load. One packet may hold several datagrams.
     pub socket_drops: AtomicU64,
     /// Largest delay from a deadline to its timeout call. A reader may reset it with `swap(0, ..)`.
     pub max_lateness_nanoseconds: AtomicU64,

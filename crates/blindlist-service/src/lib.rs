@@ -93,6 +93,11 @@ impl Service {
         }
     }
 
+    /// See [`Driver::enable_shedding`].
+    pub fn enable_shedding(&mut self, socket: SocketIndex) -> Result<()> {
+        self.driver.enable_shedding(socket).context("cannot enable receive timestamps")
+    }
+
     /// See [`Driver::set_max_send_threads`]. A process with few CPUs has too little traffic to gain from them.
     pub fn enable_send_threads(&mut self) {
         self.driver.set_max_send_threads((count_cpus() / CPUS_PER_SEND_THREAD).min(MAX_SEND_THREADS));

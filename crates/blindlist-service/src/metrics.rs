@@ -94,7 +94,7 @@ impl Metrics {
         self.add_counter("received_datagrams", "Received datagrams").set_count(traffic.received_datagrams);
         self.add_counter("received_bytes", "Received UDP payload").set_count(traffic.received_bytes);
         self.add_counter("send_errors", "Datagrams that the kernel refused").set_count(traffic.send_errors);
-        self.add_counter("socket_drops", "Packets that found a receive buffer full").set_count(traffic.socket_drops);
+        self.add_counter("socket_drops", "Packets that found a receive buffer full, or were shed").set_count(traffic.socket_drops);
     }
 
     /// Returns the OpenMetrics text of the role's metrics and of those that every process has.

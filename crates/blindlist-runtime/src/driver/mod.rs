@@ -4,8 +4,10 @@ mod local_addresses;
 mod receive;
 mod send;
 mod send_threads;
+mod shedding;
 mod socket;
 
+use std::cmp::Reverse;
 use std::io;
 use std::mem::MaybeUninit;
 use std::net::SocketAddr;
@@ -23,7 +25,7 @@ use rustix::time::{ClockId, Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTim
 use self::receive::{MESSAGES_PER_RECEIVE, ReceiveBuffers};
 use self::send::{SendBatch, Sender};
 use self::send_threads::SendThreads;
-use self::socket::Socket;
+use self::socket::{QueuePriority, Socket};
 use crate::clock::{convert_to_timespec, read_time};
 use crate::{DriverCounters, MAX_DATAGRAM_SIZE, Node, PartitionSwitch, SocketIndex, Time, read_clock};
 
@@ -107,6 +109,13 @@ impl Driver {
         Ok(())
     }
 
+    /// Makes the kernel drop a random share of the datagrams for `socket` while they arrive faster than the node takes them.
+    ///
+    /// They are delivered only while the other sockets have no backlog. The drops count as `socket_drops`.
+    pub fn enable_shedding(&mut self, socket: SocketIndex) -> io::Result<()> {
+        self.sockets[socket].enable_shedding()
+    }
+
     /// Lets up to `thread_count` further threads send large batches. The default is 0.
     ///
     /// The datagrams of one [`allocate_datagrams`](crate::Transmit::allocate_datagrams) call keep their order, but may
@@ -159,6 +168,7 @@ impl Driver {
         let lateness = start - node.get_next_deadline();
         self.receive_until(node, start + DRAIN_ALLOWANCE + lateness.min(MAX_EXTRA_DRAIN_ALLOWANCE))?;
 
+        self.sockets.iter_mut().for_each(|socket| socket.update_shedding(start));
         let deadline = node.get_next_deadline();
         // A fresh reading: the process may have been stopped during any of the calls above.
         let now = read_clock();
@@ -210,7 +220,7 @@ impl Driver {
                 let tokens = events.iter().map(|event| event.data.u64()).filter(|&token| token != TIMER_TOKEN);
                 self.ready_sockets.clear();
                 self.ready_sockets.extend(tokens.map(|token| token as SocketIndex));
-                self.ready_sockets.sort_by_key(|&index| self.node_indices[index] != index);
+                self.ready_sockets.sort_by_key(|&index| Reverse(self.sockets[index].priority));
                 Ok(())
             }
             // SIGCONT interrupts the wait, and the datagrams of the pause are queued by then.
@@ -225,8 +235,8 @@ impl Driver {
             let mut has_backlog = self.ready_sockets.len() >= MAX_EVENT_COUNT - 1;
             let mut has_received = false;
             for &index in &self.ready_sockets {
-                let node_index = self.node_indices[index];
-                if node_index != index && has_backlog {
+                let (node_index, priority) = (self.node_indices[index], self.sockets[index].priority);
+                if priority < QueuePriority::High && has_backlog {
                     continue;
                 }
                 let message_count = self.receive_buffers.receive_batch(&mut self.sockets[index], &self.counters);
@@ -239,7 +249,7 @@ impl Driver {
                     );
                 }
                 has_backlog |= message_count == MESSAGES_PER_RECEIVE;
-                if node_index != index && has_backlog {
+                if priority == QueuePriority::Low && has_backlog {
                     // The link thread of another node on this CPU would otherwise wait for a whole real-time slice.
                     std::thread::yield_now();
                 }

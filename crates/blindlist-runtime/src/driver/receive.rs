@@ -4,6 +4,7 @@ use std::io::IoSliceMut;
 use std::net::{IpAddr, SocketAddr};
 use std::os::fd::AsRawFd;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::UNIX_EPOCH;
 
 use nix::sys::socket::{ControlMessageOwned, MsgFlags, MultiHeaders, SockaddrStorage, recvmmsg};
 
@@ -40,16 +41,14 @@ impl ReceiveBuffers {
     pub fn receive_batch(&mut self, socket: &mut Socket, counters: &DriverCounters) -> usize {
         self.messages.clear();
         // The kernel overwrites the lengths in the headers, so they are built for each call.
-        let control_buffer = Some(nix::cmsg_space!(i32, u32, libc::in6_pktinfo));
+        let control_buffer = Some(nix::cmsg_space!(i32, u32, libc::in6_pktinfo, libc::timespec));
         let mut headers = MultiHeaders::<SockaddrStorage>::preallocate(MESSAGES_PER_RECEIVE, control_buffer);
         let mut slices: Vec<_> =
             self.bytes.chunks_mut(MESSAGE_CAPACITY).map(|chunk| [IoSliceMut::new(chunk)]).collect();
         // No error of an unconnected UDP socket persists, so each one counts as an empty queue.
-        let Ok(results) = recvmmsg(socket.shared.udp.as_raw_fd(), &mut headers, &mut slices, MsgFlags::empty(), None)
-        else {
-            return 0;
-        };
-        for (buffer_index, result) in results.enumerate() {
+        let results = recvmmsg(socket.shared.udp.as_raw_fd(), &mut headers, &mut slices, MsgFlags::empty(), None);
+        let mut last_arrival = None;
+        for (buffer_index, result) in results.into_iter().flatten().enumerate() {
             let (mut segment_size, mut local_ip) = (result.bytes, None);
             for control_message in result.cmsgs().into_iter().flatten() {
                 match control_message {
@@ -62,12 +61,17 @@ impl ReceiveBuffers {
                         local_ip = Some(info.ipi_spec_dst.s_addr.to_ne_bytes().into())
                     }
                     ControlMessageOwned::Ipv6PacketInfo(info) => local_ip = Some(info.ipi6_addr.s6_addr.into()),
+                    ControlMessageOwned::ScmTimestampns(time) => last_arrival = Some(UNIX_EPOCH + time.into()),
                     _ => {}
                 }
             }
             if let Some(source) = result.address.as_ref().and_then(convert_address) {
                 self.messages.push(Message { buffer_index, source, local_ip, size: result.bytes, segment_size });
             }
+        }
+        if let Some(shedder) = &mut socket.shedder {
+            let last_arrival = last_arrival.filter(|_| self.messages.len() == MESSAGES_PER_RECEIVE);
+            shedder.record_delay(last_arrival.and_then(|time| time.elapsed().ok()).unwrap_or_default());
         }
         self.messages.len()
     }

@@ -9,6 +9,8 @@ use nix::sys::socket::{setsockopt, sockopt};
 use rustix::net::sockopt::{self as options, Ipv4PathMtuDiscovery};
 
 use super::local_addresses::LocalAddresses;
+use super::shedding::{LoadShedder, set_drop_probability};
+use crate::Time;
 use crate::dual_stack::create_dual_stack_socket;
 
 /// Holds about 200 ms of a frontend's traffic at 16M records. The kernel allocates only what is queued.
@@ -24,7 +26,17 @@ pub(super) struct SendSocket {
     pub min_unsegmented_size: AtomicUsize,
 }
 
+/// A queue is read only while none of a higher priority has a backlog.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum QueuePriority {
+    Low,
+    Shed,
+    High,
+}
+
 pub(super) struct Socket {
+    pub priority: QueuePriority,
+    pub shedder: Option<LoadShedder>,
     pub shared: Arc<SendSocket>,
     pub address: SocketAddr,
     pub local_addresses: LocalAddresses,
@@ -53,7 +65,21 @@ impl Socket {
         .map(|(code, jf, k)| libc::sock_filter { code: code as u16, jt: 0, jf, k });
         let program = libc::sock_fprog { len: instructions.len() as u16, filter: instructions.as_mut_ptr() };
         setsockopt(&self.shared.udp, sockopt::AttachReusePortCbpf, &program)?;
-        Ok(socket)
+        Ok(Self { priority: QueuePriority::Low, ..socket })
+    }
+
+    pub fn enable_shedding(&mut self) -> io::Result<()> {
+        setsockopt(&self.shared.udp, sockopt::ReceiveTimestampns, &true)?;
+        (self.priority, self.shedder) = (QueuePriority::Shed, Some(LoadShedder::default()));
+        Ok(())
+    }
+
+    /// Lets the kernel drop as much as the recent delays in the queue require.
+    pub fn update_shedding(&mut self, now: Time) {
+        if let Some(probability) = self.shedder.as_mut().and_then(|shedder| shedder.poll_probability(now)) {
+            // After a failure, the previous probability holds until the next change.
+            let _ = set_drop_probability(&self.shared.udp, probability);
+        }
     }
 
     fn bind_with_options(address: SocketAddr, reuses_port: bool, buffer_size: usize) -> io::Result<Self> {
@@ -82,6 +108,8 @@ impl Socket {
         let has_segmentation = setsockopt(&udp, sockopt::UdpGsoSegment, &0).is_ok();
         let min_unsegmented_size = AtomicUsize::new(if has_segmentation { usize::MAX } else { 0 });
         Ok(Self {
+            priority: QueuePriority::High,
+            shedder: None,
             address: udp.local_addr()?,
             receive_buffer_size: options::socket_recv_buffer_size(&udp)?,
             shared: Arc::new(SendSocket { udp, min_unsegmented_size }),

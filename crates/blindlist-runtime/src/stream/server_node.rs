@@ -8,7 +8,9 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use super::listener::{Listener, OutgoingTick, Queues, STREAM_FLOW_INFO, StreamLimits};
-use crate::{DatagramJob, ExitReason, Node, Now, PartitionSwitch, ReceivedDatagram, SocketIndex, Time, Transmit, read_clock};
+use crate::{
+    DatagramJob, ExitReason, Node, Now, PartitionSwitch, ReceivedDatagram, SocketIndex, Time, Transmit, read_clock,
+};
 
 /// While there are streams, their datagrams are collected at this interval and before each of the node's deadlines.
 const POLL_INTERVAL: Duration = Duration::from_millis(10);

@@ -90,6 +90,7 @@ impl ManagedNode for Worker {
 pub fn run_frontend(arguments: NodeArguments) -> Result<()> {
     let (mut process, resources) = NodeProcess::open(arguments, Role::Frontend)?;
     process.service.add_low_priority_queue(Frontend::PUBLIC_SOCKET, blindlist_link::FLAG_SEALED);
+    process.service.enable_shedding(Frontend::PUBLIC_SOCKET)?;
     process.service.enable_send_threads();
     let frontend = Frontend::new(&process.loaded.config, process.loaded.secret.clone(), resources, read_clock())?;
     let (link_profile, settings) = (process.trust.link_profile(), &process.loaded.config.get_topology()?.settings);
