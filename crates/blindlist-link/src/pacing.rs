@@ -139,7 +139,8 @@ impl ClientPacer {
         }
         self.send_order.make_contiguous().sort_by_key(|&(send_time, _)| send_time);
         self.scheduled_bytes.swap(0, 1);
-        let free_bytes = std::mem::replace(&mut self.scheduled_bytes[0], std::mem::take(&mut self.written_bytes).into());
+        let free_bytes =
+            std::mem::replace(&mut self.scheduled_bytes[0], std::mem::take(&mut self.written_bytes).into());
         self.written_bytes = Arc::into_inner(free_bytes).unwrap_or_default();
         self.written_bytes.clear();
     }
