@@ -34,6 +34,7 @@ Json = dict[str, Any]
 def parse_options() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("binary", type=os.path.abspath)
+    parser.add_argument("--load-binary", type=os.path.abspath, help="for the generator, if it is not BINARY")
     parser.add_argument("role", choices=("frontend", "worker"))
     parser.add_argument("--rates", type=int, nargs="+", required=True, help="the steps in slots/s, ascending")
     parser.add_argument("--stripes", type=int, help="commit 384b76a lacks this option")
@@ -111,7 +112,8 @@ def start_load(options: argparse.Namespace, session_counts: list[int], end_secon
     )
     cpus = CPUS[options.own_cpus :]
     command = (
-        f"taskset -c {','.join(map(str, cpus))} nice -n -10 {options.binary} load --client-config c/public/client.toml "
+        f"taskset -c {','.join(map(str, cpus))} nice -n -10 {options.load_binary or options.binary} load "
+        f"--client-config c/public/client.toml "
         f"--filter-source c/filters --records {RECORD_COUNT} --clients {session_counts[0]} {additions} --rate 200 "
         f"--listed-share 0.02 --updated-share 0 --admission-rate {ADMISSION_RATE} --link-threads {len(cpus) * 3 // 4} "
         f"--submit-threads 1 --duration-ms {(end_seconds[-1] + 5) * 1000} --series series.jsonl --timeout-seconds 60 "

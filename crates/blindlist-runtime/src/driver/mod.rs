@@ -3,6 +3,7 @@
 mod local_addresses;
 mod receive;
 mod send;
+mod send_batch;
 mod send_threads;
 mod shedding;
 mod socket;
@@ -23,7 +24,8 @@ use rustix::io::Errno;
 use rustix::time::{ClockId, Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec};
 
 use self::receive::{MESSAGES_PER_RECEIVE, ReceiveBuffers};
-use self::send::{SendBatch, Sender};
+use self::send::Sender;
+use self::send_batch::SendBatch;
 use self::send_threads::SendThreads;
 use self::socket::{QueuePriority, Socket};
 use crate::clock::{convert_to_timespec, read_time};

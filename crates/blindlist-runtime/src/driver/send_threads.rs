@@ -6,7 +6,7 @@
 use std::collections::VecDeque;
 use std::sync::{Arc, Condvar, Mutex, PoisonError};
 
-use super::send::SendBatch;
+use super::send_batch::SendBatch;
 use crate::{DriverCounters, abort_on_panic, lock, try_lock};
 
 /// Bounds how long a batch waits. A frontend at its limit fills about four batches at each offset.
