@@ -101,7 +101,7 @@ impl<'a> Member<'a> {
             group_index: u64::from(config.node.index) / 2,
             links: PeerLinks::new(config.node.into(), identity, prologue, authorizer, Box::new(OsRandom), 0, peers),
             schedule: Schedule::new(
-                workload.start_time + workload.interval * u32::from(config.node.index) / member_count,
+                workload.start_time + workload.interval * config.node.index / member_count,
                 workload.interval,
             ),
             first_answers: vec![(vec![0; workload.layout.answer_size], 0); answer_count],
