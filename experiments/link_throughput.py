@@ -4,7 +4,7 @@
 It runs profile `fleet` with 1,000 records, so that the scan costs little, and real sessions of `load`, which verifies every
 answer. The measured process has the first CPUs of the affinity mask to itself. The links have room for the last step.
 A step passes if 99.9% of its slots are on time. On loopback a sender also pays for the kernel's receive path.
-Build BINARY with link_switches.patch, for the message sizes of 16M records. Requires root, for a network namespace.
+Build BINARY with link_depth.patch, for the message sizes of 16M records. Requires root, for a network namespace.
 See journal/link-throughput.md.
 
     link_throughput.py BINARY frontend --rates 40000 60000 80000

@@ -4,7 +4,7 @@
 The machine has the first member of each of operator A's groups, and each client has a session with one of them. The other
 members, operator B, the workers and `load`, which verifies every answer, run on the remaining CPUs. The list has 1,000
 records, the tick is 30 s, and the MTU is 1,500. The defaults need about 30 CPUs and 45 GB.
-Build BINARY with link_switches.patch, for the message sizes of 16M records. Requires root, for a network namespace.
+Build BINARY with link_depth.patch, for the message sizes of 16M records. Requires root, for a network namespace.
 See journal/link-throughput.md.
 
     planned_machine.py BINARY

@@ -3,7 +3,7 @@
 
 The example `drive_worker` takes the place of the frontends and checks every answer. The list has 1,000 records, so that the
 scan costs little. The worker has the first CPUs of the affinity mask to itself, and also pays for the kernel's receive path.
-Build with link_switches.patch, for the message sizes of 16M records. Requires root, for a network namespace.
+Build with link_depth.patch, for the message sizes of 16M records. Requires root, for a network namespace.
 See journal/link-throughput.md.
 
     cargo build --release -p blindlist --bins --example drive_worker
