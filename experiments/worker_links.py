@@ -25,10 +25,10 @@ def parse_options() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("binary", type=os.path.abspath)
     parser.add_argument("driver", type=os.path.abspath)
-    parser.add_argument("--rate", type=int, required=True, help="in slots/s; the links have 2%% more room")
+    parser.add_argument("--rate", type=int, required=True, help="in slots/s; the links have 10%% more room")
     parser.add_argument("--groups", type=int, default=12)
     parser.add_argument("--window-seconds", type=int, default=10)
-    parser.add_argument("--own-cpus", type=int, default=16, help="for the worker, which starts a send thread for every four")
+    parser.add_argument("--own-cpus", type=int, default=16, help="for the worker")
     parser.add_argument("--scan-threads", type=int, default=4)
     parser.add_argument("--perf-data", type=os.path.abspath, help="record the worker with `perf` to this file")
     return parser.parse_args()
@@ -41,19 +41,18 @@ def main() -> None:
     run_program(
         f"{cluster} up --dir c --profile fleet --no-agent --synthetic {RECORD_COUNT} --max-records {2 * RECORD_COUNT} "
         f"--stripes 4 --pool-workers 1 --parity-shards 0 --worker-threads {options.scan_threads} --datagram-size 1472 "
-        f"--set publisher_count=1 --set settings.groups_per_cell={options.groups} --set settings.link_room_percent=102 "
+        f"--set publisher_count=1 --set settings.groups_per_cell={options.groups} --set settings.link_room_percent=110 "
         f"--set settings.leases_per_group={options.rate * TICK_SECONDS // options.groups}"
     )
-    run_program(f"{cluster} down --dir c")
+    frontends = " ".join(f"{operator}-frontend-{index}" for operator in "ab" for index in frontend_indices)
+    run_program(f"{cluster} down --dir c b-worker-0 a-store-2 {frontends}")
     run_program("ip link set lo gso_max_segs 1")
-    other_cpus = CPUS[options.own_cpus :]
-    run_program(f"{cluster} start --dir c publisher-0 a-store-0 a-store-1 b-store-0 b-store-1", other_cpus)
-    run_program(f"{cluster} start --dir c --wait a-worker-0", CPUS[: options.own_cpus])
+    pid, other_cpus = read_pid("a-worker-0"), CPUS[options.own_cpus :]
+    run_program(f"taskset --all-tasks --pid --cpu-list {','.join(map(str, CPUS[: options.own_cpus]))} {pid}")
     command = (
         f"taskset -c {','.join(map(str, other_cpus))} nice -n -10 {options.driver} --rate {options.rate} "
         f"--window-seconds {options.window_seconds} --store-directory c/data/a-store-2"
     ).split()
-    pid = read_pid("a-worker-0")
     with subprocess.Popen(
         [*command, *(f"c/nodes/a-frontend-{index}/config.toml" for index in frontend_indices)], stdout=subprocess.PIPE, text=True
     ) as driver:
