@@ -8,10 +8,11 @@ Build BINARY with link_depth.patch, for the message sizes of 16M records. Requir
 See journal/link-throughput.md.
 
     planned_machine.py BINARY
-    planned_machine.py BINARY --groups 1 --own-cpus 1 --admission-rate 5000
+    planned_machine.py BINARY --groups 1 --restart-counts 1 --own-cpus 3 --admission-rate 5000
 """
 
 import argparse
+import itertools
 import os
 import signal
 import subprocess
@@ -43,9 +44,10 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--groups", type=int, default=5, help="also the frontends of the machine")
     parser.add_argument("--sessions-per-frontend", type=int, default=540_000)
     parser.add_argument("--workers", type=int, default=26)
-    parser.add_argument("--own-cpus", type=int, default=8, help="for the machine's frontends")
-    parser.add_argument("--admission-rate", type=int, default=20_000)
-    parser.add_argument("--recovery-ticks", type=int, default=3, help="the ticks to measure after the restart")
+    parser.add_argument("--own-cpus", type=int, default=7, help="for the machine's frontends")
+    parser.add_argument("--admission-rate", type=int, default=14_000)
+    parser.add_argument("--restart-counts", type=int, nargs="+", default=[2, 5], help="the frontends of each restart")
+    parser.add_argument("--recovery-ticks", type=int, default=3, help="the ticks to measure after each restart")
     return parser.parse_args()
 
 
@@ -67,7 +69,7 @@ def start_load(options: argparse.Namespace) -> subprocess.Popen[str]:
         f"--client-config c/public/client.toml --filter-source c/filters --records {RECORD_COUNT} "
         f"--clients {options.groups * options.sessions_per_frontend} --rate 2000 --listed-share 0.02 --updated-share 0 "
         f"--admission-rate {options.admission_rate} --link-threads {len(cpus) * 3 // 4} --submit-threads 1 "
-        f"--duration-ms 3600000 --sample-interval-ms {SAMPLE_SECONDS * 1000} --series series.jsonl --timeout-seconds 200 "
+        f"--duration-ms 3600000 --sample-interval-ms {SAMPLE_SECONDS * 1000} --series series.jsonl --timeout-seconds 100 "
         "--ready-share 0.999"
     )
     with open("load.log", "w") as log:
@@ -85,8 +87,9 @@ def kill_frontends(names: list[str]) -> None:
         os.waitpid(pid, 0)
 
 
-def measure_tick(label: str, load: subprocess.Popen[str], pids: list[int], end_index: int) -> None:
+def measure_tick(label: str, load: subprocess.Popen[str], names: list[str], end_index: int) -> None:
     """Prints the tick that ends with the sample `end_index`, which starts now."""
+    pids = list(map(read_pid, names))
     start_time, start_seconds = time.monotonic(), [read_cpu_seconds(pid) for pid in pids]
     samples = wait_for_samples(load, end_index)[-TICK_SECONDS // SAMPLE_SECONDS :]
     duration = time.monotonic() - start_time
@@ -116,12 +119,14 @@ def main() -> None:
     load, start_time = start_load(options), time.monotonic()
     samples_per_tick = TICK_SECONDS // SAMPLE_SECONDS
     wait_for_samples(load, 1)
-    print(f"ready after {time.monotonic() - start_time:.0f} s; the generator has {read_resident_mb(load.pid)} MB")
-    measure_tick("steady", load, list(map(read_pid, names)), 1 + samples_per_tick)
-    kill_frontends(names)
-    start_frontends(options, names)
-    for tick in range(1, options.recovery_ticks + 1):
-        measure_tick(f"tick {tick} after the restart", load, list(map(read_pid, names)), 1 + (tick + 1) * samples_per_tick)
+    print(f"ready after {time.monotonic() - start_time:.0f} s; the generator has {read_resident_mb(load.pid)} MB", flush=True)
+    end_indices = itertools.count(1 + samples_per_tick, samples_per_tick)
+    measure_tick("steady", load, names, next(end_indices))
+    for restart_count in options.restart_counts:
+        kill_frontends(names[:restart_count])
+        start_frontends(options, names[:restart_count])
+        for tick in range(1, options.recovery_ticks + 1):
+            measure_tick(f"{restart_count} restarted, tick {tick}", load, names, next(end_indices))
     stop_load(load)
 
 

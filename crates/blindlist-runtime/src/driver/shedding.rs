@@ -121,4 +121,20 @@ mod tests {
             assert!(samples.iter().all(|&(probability, _)| probability == 0.0), "load={load} pause={pause_millis}");
         }
     }
+
+    #[test]
+    fn kernel_drops_with_the_probability_that_was_last_set() {
+        let socket = UdpSocket::bind("127.0.0.1:0").unwrap();
+        socket.connect(socket.local_addr().unwrap()).unwrap();
+        set_drop_probability(&socket, 0.75).unwrap();
+        socket.set_nonblocking(true).unwrap();
+        let is_delivered = |_: &usize| socket.send(&[0]).is_ok() && socket.recv(&mut [0]).is_ok();
+        // The mean is 4,000, and the standard deviation 110.
+        let sent_count = (1..100_000).filter(is_delivered).nth(999).unwrap();
+        assert!(sent_count > 3000, "sent_count={sent_count}");
+        set_drop_probability(&socket, 0.0).unwrap();
+        socket.set_nonblocking(false).unwrap();
+        socket.set_read_timeout(Some(Duration::from_secs(30))).unwrap();
+        assert!((0..1000).all(|index| is_delivered(&index)));
+    }
 }
