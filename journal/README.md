@@ -227,6 +227,7 @@ A bug file is listed under the decision that it concerns, or under the one that 
     [1224](bug-1224-allow-misses-missing-feed.md), [1402](bug-1402-upgrade-applies-old-copy.md), [1403](bug-1403-upgrade-forgets-feed-trailer.md),
     [1802](bug-1802-rollback-of-removed-feed-blocks-allow.md), [2141](bug-2141-allow-searches-file-that-is-not-imported.md), [2221](bug-2221-held-file-confirms-itself.md),
     [2223](bug-2223-allow-fails-for-growing-feed.md), [2341](bug-2341-held-download-confirms-itself.md), [2343](bug-2343-allow-searches-two-partial-downloads.md)
+- [Feeds after a takeover, and stalled disks](feeds-after-takeover.md)
 - [Where the state of the feeds lives](feed-state.md)
   - Bugs: [301](bug-301-manual-changes-lost.md), [302](bug-302-withdrawals-never-apply.md), [309](bug-309-temporary-file-becomes-feed.md),
     [311](bug-311-one-feed-stops-others.md), [745](bug-745-reserved-hash.md), [1005](bug-1005-repeated-allow-remove-ends-delete.md),
@@ -271,6 +272,7 @@ A bug file is listed under the decision that it concerns, or under the one that 
 ## Tests, code and manual
 
 - [The deterministic simulator](simulator.md)
+- [The seed campaign of 0.3.0](seed-campaign-0.3.0.md)
 - [Fuzzing the state machines](review-fuzzing.md)
 - [The traffic audit: from packets to ticks](runtime-audit.md)
 - [Load generator: sessions, time stamps and expected answers](load-generator.md)
@@ -282,6 +284,7 @@ A bug file is listed under the decision that it concerns, or under the one that 
 - [Overlapping the steps of CI](ci-phases.md)
 - [One queue for CI](ci-queue.md)
 - [Review of the structure, and a second reading of the dependencies](structure-review.md)
+- [Crate boundaries, cycles and the size of the code](crate-boundaries.md)
 - [A manual of half the size, and its caveats as test cases](manual.md)
 
 ## Measurements
