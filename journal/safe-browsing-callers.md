@@ -42,3 +42,7 @@ filter and any type can hide it, so adding a typed feed could make a URL safe. A
 
 Constant traffic gives a client one record in each tick, and a replaced version expires after 20 ticks of `fleet`. A response with more fresh, verified matches does not exist, and one with only some would report the others as safe.
 The scenario `many_listed_urls_get_no_matches` was an expected failure. It now demands every match of 12 URLs across a new version, and for 40 URLs in 20 slots an error that names each.
+
+**The expected failure had hidden a bug.** The 12 URLs, which were the script's control, failed too. A batch keeps a quarter of the queue filled, divided by the stripes, which is 0 for a tick of 1 s since four stripes became
+the default. It then checked one URL in each round trip of 3 s, took 39 s, and its first answers expired. A batch now queues at least the slots of one round trip, within that quarter, and the request takes 18 s.
+A tick above the deadline, as in `fleet`, was not affected.

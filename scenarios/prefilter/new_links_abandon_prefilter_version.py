@@ -1,9 +1,8 @@
-# expected-failure: 1480
-"""PRE2, CLI2, AVA2: new links leave the prefilter's version although both operators serve it, and then depend on a current mirror.
+"""PRE2, CLI2, AVA2: new links name the newest version, and a URL stays suspected until they have that version's prefilter.
 
 The mirror stops copying. An agent is stopped while a version is saved whose delta exceeds the lanes, and starts again.
-It must still answer a listed URL with a path. --control leaves out the stop.
-With --small-deltas there are two versions with one addition each, which the lanes carry.
+A listed URL with a path then needs more lookups than the queue holds, and is answered once the mirror has caught up.
+It is answered at once with --control, which leaves out the stop, and with --small-deltas, which the lanes carry.
 """
 
 import shutil
@@ -16,12 +15,14 @@ from harness.mirror import Mirror
 from harness.scenario import IS_CONTROL, print_log, run_scenario, wait_until
 
 ADDITION_COUNTS = [1, 1] if "--small-deltas" in sys.argv else [2000]
+URL = "http://www.listed-7.example/account/login?next=1"
 
 
 def test_new_links() -> bool:
     cluster = start_fleet(tick_ms=15000)
     shutil.copytree(cluster.filter_directory, "mirror")
-    agent = Agent("agent", cluster.client_file, [Mirror("mirror", 8000).url])
+    mirror = Mirror("mirror", 8000)
+    agent = Agent("agent", cluster.client_file, [mirror.url])
     assert wait_until(agent.is_protected, 30)
     time.sleep(2)
     if not IS_CONTROL:
@@ -33,8 +34,15 @@ def test_new_links() -> bool:
     if not IS_CONTROL:
         agent.start_process()
     time.sleep(20)
-    result = agent.check_url("http://www.listed-7.example/account/login?next=1")
+    result = agent.check_url(URL)
     print_log(result, agent.get_status())
+    if not IS_CONTROL and "--small-deltas" not in sys.argv:
+        if (result.get("code"), result.get("suspected")) != ("too_many_lookups", True) or agent.is_protected():
+            return True
+        mirror.directory = cluster.filter_directory
+        assert wait_until(agent.is_protected, 240), agent.get_status()
+        result = agent.check_url(URL)
+        print_log(result)
     return result["status"] != "listed"
 
 

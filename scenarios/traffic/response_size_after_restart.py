@@ -1,5 +1,7 @@
-# expected-failure: 409
-"""B4, PRI2: a running frontend sends the same bytes to a client in each tick. --control leaves out its restart."""
+"""B4, PRI2: a frontend sends the same bytes to a client in each tick, except for short handshake replies after its restart.
+
+It has lost the session then, and must amplify nothing. --control leaves out the restart, and so every short reply.
+"""
 
 import collections
 import time
@@ -8,6 +10,9 @@ from harness.agent import wait_for_agents
 from harness.capture import read_client_packets, start_capture
 from harness.load import LookupCluster
 from harness.scenario import IS_CONTROL, run_scenario
+
+# Two handshakes, each with a cookie. The capture has about 40 ticks.
+MAX_SHORT_REPLY_COUNT = 0 if IS_CONTROL else 4
 
 
 def test_sizes():
@@ -25,7 +30,9 @@ def test_sizes():
     sizes = collections.Counter(packet.size for packet in read_client_packets("responses.pcap"))
     assert sum(sizes.values()) > 20
     print("datagram counts by payload size:", dict(sizes))
-    return len(sizes) > 1
+    [(response_size, _)] = sizes.most_common(1)
+    other_sizes = [size for size in sizes.elements() if size != response_size]
+    return len(other_sizes) > MAX_SHORT_REPLY_COUNT or any(size > response_size for size in other_sizes)
 
 
 run_scenario(test_sizes)

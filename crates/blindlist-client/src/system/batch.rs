@@ -66,12 +66,17 @@ impl<'a, Url: AsRef<[u8]>> CheckBatch<'a, Url> {
     pub fn can_submit_check(&self) -> bool {
         let has_capacity = || {
             let status = self.checker.get_status(read_clock());
+            let link_profile = self.checker.get_link_profile();
             // A whole record can take a slot of each stripe.
             let (detail_count, slot_count) = match self.accepts_decisions {
                 true => (0, 1),
-                false => (status.pending_details, self.checker.get_link_profile().stripe_count),
+                false => (status.pending_details, link_profile.stripe_count),
             };
-            status.queued_lookups + detail_count < status.queue_capacity / QUEUE_DIVISOR / usize::from(slot_count)
+            // The batch submits only at an event, so fewer checks than the slots of one round trip would leave slots unused.
+            let request_count = (link_profile.deadline_ms / link_profile.request_interval_ms) as usize;
+            let round_trip_count = request_count * usize::from(link_profile.slots_per_request);
+            let share = status.queue_capacity / QUEUE_DIVISOR;
+            status.queued_lookups + detail_count < (share / usize::from(slot_count)).max(round_trip_count.min(share))
         };
         !self.unsent_indices.is_empty() && (self.pending_count == 0 || !self.is_queue_full && has_capacity())
     }
