@@ -1,14 +1,14 @@
 #!/usr/bin/env python3
 """Runs the frontends of one machine of deploy/plan-40-million at their planned load, and kills and restarts them.
 
-The machine has the first member of each of operator A's groups, and each client has a session with one of them. The other
-members, operator B, the workers and `load`, which verifies every answer, run on the remaining CPUs. The list has 1,000
-records, the tick is 30 s, and the MTU is 1,500. The defaults need about 30 CPUs and 45 GB.
+The machine has all of operator A's frontends, so each client has two of its sessions. Operator B, the workers and `load`,
+which verifies every answer, run on the remaining CPUs. The first restart leaves each group one member, as the loss of a
+planned machine does. The list has 1,000 records, the tick is 30 s, and the MTU is 1,500. The defaults need about 30 CPUs.
 Build BINARY with link_depth.patch, for the message sizes of 16M records. Requires root, for a network namespace.
 See journal/link-throughput.md.
 
     planned_machine.py BINARY
-    planned_machine.py BINARY --groups 1 --restart-counts 1 --own-cpus 3 --admission-rate 5000
+    planned_machine.py BINARY --groups 1 --sessions-per-frontend 50000 --restart-counts 1 --own-cpus 2
 """
 
 import argparse
@@ -41,12 +41,12 @@ def parse_options() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("binary", type=os.path.abspath)
     parser.add_argument("--load-binary", type=os.path.abspath, help="for the generator, if it is not BINARY")
-    parser.add_argument("--groups", type=int, default=5, help="also the frontends of the machine")
-    parser.add_argument("--sessions-per-frontend", type=int, default=540_000)
-    parser.add_argument("--workers", type=int, default=26)
+    parser.add_argument("--groups", type=int, default=2, help="the machine has both members of each")
+    parser.add_argument("--sessions-per-frontend", type=int, default=675_000)
+    parser.add_argument("--workers", type=int, default=8)
     parser.add_argument("--own-cpus", type=int, default=7, help="for the machine's frontends")
-    parser.add_argument("--admission-rate", type=int, default=14_000)
-    parser.add_argument("--restart-counts", type=int, nargs="+", default=[2, 5], help="the frontends of each restart")
+    parser.add_argument("--admission-rate", type=int, default=12_000)
+    parser.add_argument("--restart-counts", type=int, nargs="+", default=[2, 4], help="the frontends of each restart")
     parser.add_argument("--recovery-ticks", type=int, default=3, help="the ticks to measure after each restart")
     return parser.parse_args()
 
@@ -112,7 +112,7 @@ def main() -> None:
     options = parse_options()
     enter_namespaces()
     os.environ["GLIBC_TUNABLES"] = HUGE_PAGE_TUNABLE
-    names = [f"a-frontend-{2 * index}" for index in range(options.groups)]
+    names = [f"a-frontend-{2 * index + member}" for member in (0, 1) for index in range(options.groups)]
     start_cluster(options)
     kill_frontends(names)
     start_frontends(options, names)

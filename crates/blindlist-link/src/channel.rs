@@ -156,7 +156,7 @@ impl<const WINDOW_WORDS: usize> Channel<WINDOW_WORDS> {
         ReservedTick { key: self.send_key.clone(), first_counter, remote_id, key_phase, shape }
     }
 
-    /// Reserves a tick, and writes and seals it.
+    /// Reserves a tick and [seals](ReservedTick::seal_datagrams) it.
     pub(crate) fn seal_tick(
         &mut self,
         buffer: &mut [u8],
@@ -164,7 +164,7 @@ impl<const WINDOW_WORDS: usize> Channel<WINDOW_WORDS> {
         trailer: Trailer,
         write: impl FnOnce(&mut FrameWriter),
     ) {
-        self.reserve_tick(shape).write_datagrams(buffer, trailer, write).seal_datagrams(buffer);
+        self.reserve_tick(shape).seal_datagrams(buffer, trailer, write);
     }
 
     /// Decrypts the frames of `datagram` in place and returns whether its counter is the highest so far.
@@ -196,38 +196,20 @@ pub(crate) struct ReservedTick {
 }
 
 impl ReservedTick {
-    /// Lets `write` fill the zeroed `buffer` with plaintext. The first datagram carries `trailer`.
-    pub(crate) fn write_datagrams(
-        self,
-        buffer: &mut [u8],
-        mut trailer: Trailer,
-        write: impl FnOnce(&mut FrameWriter),
-    ) -> TickSealer {
-        let Self { key, first_counter, remote_id, key_phase, shape } = self;
-        assert_eq!(buffer.len(), shape.get_total_size(), "each datagram needs a reserved counter");
-        write(&mut FrameWriter::new(buffer, shape, trailer.kind.get_size()));
-        for (counter, datagram) in (first_counter..).zip(buffer.chunks_exact_mut(shape.datagram_size)) {
-            Header { is_sealed: true, key_phase, trailer_kind: trailer.kind, connection_id: remote_id, counter }
-                .write_with_trailer(datagram, trailer.bytes);
-            trailer = Trailer::NONE;
-        }
-        TickSealer { key, datagram_size: shape.datagram_size }
-    }
-}
-
-/// The key for the plaintext of one tick.
-#[must_use = "the datagrams are plaintext until they are sealed"]
-pub(crate) struct TickSealer {
-    key: Key,
-    datagram_size: usize,
-}
-
-impl TickSealer {
-    /// Encrypts `buffer` in place. It holds what [`ReservedTick::write_datagrams`] has written.
-    pub(crate) fn seal_datagrams(self, buffer: &mut [u8]) {
+    /// Lets `write` fill the zeroed `buffer` and encrypts it in place. The first datagram carries `trailer`.
+    pub(crate) fn seal_datagrams(self, buffer: &mut [u8], mut trailer: Trailer, write: impl FnOnce(&mut FrameWriter)) {
+        assert_eq!(buffer.len(), self.shape.get_total_size(), "each datagram needs a reserved counter");
+        write(&mut FrameWriter::new(buffer, self.shape, trailer.kind.get_size()));
         self.key.use_expanded(|key| {
-            for datagram in buffer.chunks_exact_mut(self.datagram_size) {
-                let header = Header::parse(datagram).expect("the tick's headers are written");
+            for (counter, datagram) in (self.first_counter..).zip(buffer.chunks_exact_mut(self.shape.datagram_size)) {
+                let header = Header {
+                    is_sealed: true,
+                    key_phase: self.key_phase,
+                    trailer_kind: trailer.kind,
+                    connection_id: self.remote_id,
+                    counter,
+                };
+                header.write_with_trailer(datagram, trailer.bytes);
                 split_datagram(&header, datagram, |associated_data, frames, tag| {
                     let sealed = key.seal_in_place_separate_tag(
                         encode_nonce(header.counter),
@@ -236,6 +218,7 @@ impl TickSealer {
                     );
                     tag.copy_from_slice(sealed.expect("a datagram is below AES-GCM's size limit").as_ref());
                 });
+                trailer = Trailer::NONE;
             }
         });
     }

@@ -11,13 +11,11 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::net::SocketAddr;
 use std::ops::Range;
-use std::sync::Arc;
 use std::time::Duration;
 
 use blindlist_runtime::{PREFETCH_COUNT, Random, SocketIndex, Time, Transmit, prefetch_value};
 
-use crate::channel::TickSealer;
-use crate::{Schedule, Shape, get_route};
+use crate::{Schedule, get_route};
 
 /// A tick has at most `1 << OFFSET_BITS` different offsets. Each costs a wake-up, which preempts a scan thread.
 const OFFSET_BITS: u32 = 5;
@@ -73,15 +71,14 @@ impl<K: Copy + Ord> LinkTimers<K> {
 
 /// The datagrams of one call of [`Transmit::allocate_datagrams`].
 struct HeldTick {
+    send_time: Time,
     socket: SocketIndex,
     destination: SocketAddr,
     datagram_size: usize,
     range: Range<usize>,
-    /// Present if the datagrams are plaintext.
-    sealer: Option<TickSealer>,
 }
 
-/// Holds what a frontend has written for its clients in one batch, and sends each link's part at that link's offset.
+/// Holds what a frontend has sealed for its clients in one batch, and sends each link's part at that link's offset.
 ///
 /// The offset is a secret hash of the client's route, so it stays the same and clients cannot choose to share one.
 pub struct ClientPacer {
@@ -89,13 +86,9 @@ pub struct ClientPacer {
     spacing: Duration,
     max_lateness: Duration,
     hash_multiplier: u64,
-    /// What has been written since the last call of [`Self::schedule_batch`].
-    written_bytes: Vec<u8>,
-    /// The batch of that call, which send threads read, and the one before, whose allocation the next one takes.
-    scheduled_bytes: [Arc<Vec<u8>>; 2],
-    ticks: Vec<HeldTick>,
-    /// The send time and the index of each of `ticks` that is scheduled and not sent, in the order of time.
-    send_order: VecDeque<(Time, usize)>,
+    bytes: Vec<u8>,
+    /// Ordered by `send_time`, after [`Self::schedule_batch`].
+    ticks: VecDeque<HeldTick>,
 }
 
 impl ClientPacer {
@@ -110,68 +103,41 @@ impl ClientPacer {
             spacing: interval / offset_count,
             max_lateness,
             hash_multiplier: random.next_u64() | 1,
-            written_bytes: Vec::new(),
-            scheduled_bytes: Default::default(),
-            ticks: Vec::new(),
-            send_order: VecDeque::new(),
+            bytes: Vec::new(),
+            ticks: VecDeque::new(),
         }
-    }
-
-    /// Holds the plaintext that `write` puts into a zeroed buffer of `shape`, and seals it when it is due.
-    pub(crate) fn hold_plaintext(
-        &mut self,
-        socket: SocketIndex,
-        destination: SocketAddr,
-        shape: Shape,
-        write: impl FnOnce(&mut [u8]) -> TickSealer,
-    ) {
-        let sealer = write(self.allocate_datagrams(socket, destination, shape.datagram_size, shape.datagram_count));
-        self.ticks.last_mut().expect("the allocation adds a tick").sealer = Some(sealer);
     }
 
     /// Gives the datagrams that were written since the previous batch was sent their offsets from `batch_time`.
     pub fn schedule_batch(&mut self, batch_time: Time) {
-        for (index, tick) in self.ticks.iter().enumerate() {
-            let route = get_route(&self.written_bytes[tick.range.clone()]).unwrap_or_default();
+        for tick in &mut self.ticks {
+            let route = get_route(&self.bytes[tick.range.clone()]).unwrap_or_default();
             let hash = u64::from(route).wrapping_mul(self.hash_multiplier) >> 32;
-            let offset = self.spacing * ((hash * u64::from(self.offset_count)) >> 32) as u32;
-            self.send_order.push_back((batch_time + offset, index));
+            tick.send_time = batch_time + self.spacing * ((hash * u64::from(self.offset_count)) >> 32) as u32;
         }
-        self.send_order.make_contiguous().sort_by_key(|&(send_time, _)| send_time);
-        self.scheduled_bytes.swap(0, 1);
-        let free_bytes =
-            std::mem::replace(&mut self.scheduled_bytes[0], std::mem::take(&mut self.written_bytes).into());
-        self.written_bytes = Arc::into_inner(free_bytes).unwrap_or_default();
-        self.written_bytes.clear();
+        self.ticks.make_contiguous().sort_by_key(|tick| tick.send_time);
     }
 
     /// Returns the time at which the next datagram is due.
     pub fn get_next_deadline(&self) -> Time {
-        self.send_order.front().map_or(Time::MAX, |&(send_time, _)| send_time)
+        self.ticks.front().map_or(Time::MAX, |tick| tick.send_time)
     }
 
     /// Sends the datagrams that are due at `now`.
     pub fn send_due_datagrams(&mut self, now: Time, output: &mut dyn Transmit) {
-        while let Some((send_time, index)) = self.send_order.pop_front_if(|(send_time, _)| *send_time <= now) {
-            let find_later_tick = |distance| self.send_order.get(distance).map(|&(_, index)| &self.ticks[index]);
-            find_later_tick(PREFETCH_COUNT).inspect(|tick| prefetch_value(*tick));
-            let later_range = find_later_tick(PREFETCH_COUNT / 8).map_or(0..0, |tick| tick.range.clone());
-            let HeldTick { socket, destination, datagram_size, ref range, ref mut sealer } = self.ticks[index];
-            let (bytes, range, sealer) = (Arc::clone(&self.scheduled_bytes[0]), range.clone(), sealer.take());
-            let datagram_count = range.len() / datagram_size;
-            let write = move |buffer: &mut [u8]| {
-                prefetch_value(&bytes[later_range]);
-                buffer.copy_from_slice(&bytes[range]);
-                if let Some(sealer) = sealer {
-                    sealer.seal_datagrams(buffer);
-                }
-            };
+        while let Some(tick) = self.ticks.pop_front_if(|tick| tick.send_time <= now) {
+            let HeldTick { send_time, socket, destination, datagram_size, range } = tick;
+            if let Some(later) = self.ticks.get(PREFETCH_COUNT / 4) {
+                prefetch_value(&self.bytes[later.range.clone()]);
+            }
             if now - send_time <= self.max_lateness {
-                output.submit_datagrams(socket, destination, datagram_size, datagram_count, Box::new(write));
+                let datagrams =
+                    output.allocate_datagrams(socket, destination, datagram_size, range.len() / datagram_size);
+                datagrams.copy_from_slice(&self.bytes[range]);
             }
         }
-        if self.send_order.is_empty() {
-            self.ticks.clear();
+        if self.ticks.is_empty() {
+            self.bytes.clear();
         }
     }
 }
@@ -184,11 +150,15 @@ impl Transmit for ClientPacer {
         datagram_size: usize,
         datagram_count: usize,
     ) -> &mut [u8] {
-        assert!(self.send_order.is_empty(), "a batch is written before the previous one is sent");
-        let start = self.written_bytes.len();
-        let range = start..start + datagram_size * datagram_count;
-        self.written_bytes.resize(range.end, 0);
-        self.ticks.push(HeldTick { socket, destination, datagram_size, range, sealer: None });
-        &mut self.written_bytes[start..]
+        let range = self.bytes.len()..self.bytes.len() + datagram_size * datagram_count;
+        self.bytes.resize(range.end, 0);
+        self.ticks.push_back(HeldTick {
+            send_time: Time::MAX,
+            socket,
+            destination,
+            datagram_size,
+            range: range.clone(),
+        });
+        &mut self.bytes[range]
     }
 }

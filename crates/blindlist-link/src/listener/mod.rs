@@ -24,7 +24,7 @@ use crate::channel::REKEY_GRACE_PERIOD;
 use crate::counters::DropCause;
 use crate::datagram::{COOKIE_SIZE, Header, RESPONSE_PART_COUNT, STANDBY_COOKIE, TrailerKind};
 use crate::handshake::hash_prologue;
-use crate::{ClientPacer, FrameWriter, Frames, Identity, LinkCounters, Shape, UniformKeyMap};
+use crate::{FrameWriter, Frames, Identity, LinkCounters, Shape, UniformKeyMap};
 
 const MAX_PREALLOCATED_SESSIONS: usize = 1 << 22;
 
@@ -179,25 +179,8 @@ impl Listener {
             return false;
         };
         let buffer = output.allocate_datagrams(socket, session.address, shape.datagram_size, shape.datagram_count);
-        session.write_tick(now.time, buffer, shape, splits_response, write).seal_datagrams(buffer);
+        session.write_tick(now.time, buffer, shape, splits_response, write);
         true
-    }
-
-    /// Like [`send_tick`](Self::send_tick), but `pacer` seals the tick when it is due, possibly on another thread.
-    pub fn queue_tick(
-        &mut self,
-        now: Now,
-        session: SessionId,
-        shape: Shape,
-        pacer: &mut ClientPacer,
-        write: impl FnOnce(&mut FrameWriter),
-    ) {
-        let (socket, splits_response) = (self.socket, self.splits_rekey_responses);
-        if let Some(session) = self.get_session_mut(session).filter(|session| session.can_send()) {
-            pacer.hold_plaintext(socket, session.address, shape, |buffer| {
-                session.write_tick(now.time, buffer, shape, splits_response, write)
-            });
-        }
     }
 
     /// Records whether the owner sends to `session` in every tick. If so, those ticks carry the replies to a client that

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use blindlist_runtime::Time;
 
-use crate::channel::{ClientChannel, SessionKeys, TickSealer};
+use crate::channel::{ClientChannel, SessionKeys};
 use crate::client::PREVIOUS_KEY_LIFETIME;
 use crate::counters::DropCause;
 use crate::datagram::{Header, RESPONSE_PART_COUNT, RESPONSE_PART_SIZE, Trailer, TrailerKind};
@@ -133,7 +133,7 @@ impl ListenerSession {
         !self.is_suspended && !self.channel.is_exhausted()
     }
 
-    /// Fills the zeroed `buffer` with the plaintext of one tick.
+    /// Fills the zeroed `buffer` with the datagrams of one tick.
     pub(super) fn write_tick(
         &mut self,
         now: Time,
@@ -141,7 +141,7 @@ impl ListenerSession {
         shape: Shape,
         splits_response: bool,
         write: impl FnOnce(&mut FrameWriter),
-    ) -> TickSealer {
+    ) {
         self.other_phase
             .take_if(|other| other.response.is_none() && now - self.channel.creation_time >= PREVIOUS_KEY_LIFETIME);
         let response = self.other_phase.as_ref().and_then(|other| other.response.as_deref());
@@ -161,6 +161,6 @@ impl ListenerSession {
             (None, Some(bytes)) => Trailer { kind: TrailerKind::Response, bytes },
             (None, None) => Trailer::NONE,
         };
-        self.channel.reserve_tick(shape).write_datagrams(buffer, trailer, write)
+        self.channel.seal_tick(buffer, shape, trailer, write);
     }
 }

@@ -107,8 +107,7 @@ pub(super) struct PeerTick {
 impl PeerTick {
     /// Fills the zeroed `buffer` with the tick's datagrams.
     pub(super) fn write_datagrams(self, buffer: &mut [u8], write: impl FnOnce(&mut FrameWriter)) {
-        let trailer = Trailer { kind: self.trailer_kind, bytes: &self.trailer_bytes };
-        self.reserved.write_datagrams(buffer, trailer, write).seal_datagrams(buffer);
+        self.reserved.seal_datagrams(buffer, Trailer { kind: self.trailer_kind, bytes: &self.trailer_bytes }, write);
     }
 }
 

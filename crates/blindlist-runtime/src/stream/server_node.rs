@@ -8,9 +8,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use super::listener::{Listener, OutgoingTick, Queues, STREAM_FLOW_INFO, StreamLimits};
-use crate::{
-    DatagramJob, ExitReason, Node, Now, PartitionSwitch, ReceivedDatagram, SocketIndex, Time, Transmit, read_clock,
-};
+use crate::{ExitReason, Node, Now, PartitionSwitch, ReceivedDatagram, SocketIndex, Time, Transmit, read_clock};
 
 /// While there are streams, their datagrams are collected at this interval and before each of the node's deadlines.
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
@@ -117,14 +115,6 @@ impl<N: Node> Node for StreamNode<N> {
     }
 }
 
-/// Returns the connection that `destination` names, unless it is a UDP address.
-fn find_connection_id(destination: SocketAddr) -> Option<u32> {
-    match destination {
-        SocketAddr::V6(address) if address.flowinfo() == STREAM_FLOW_INFO => Some(address.scope_id()),
-        _ => None,
-    }
-}
-
 struct Router<'a> {
     time: Time,
     udp: &'a mut dyn Transmit,
@@ -139,29 +129,15 @@ impl Transmit for Router<'_> {
         size: usize,
         count: usize,
     ) -> &mut [u8] {
-        match find_connection_id(destination) {
-            Some(connection_id) => {
-                let datagrams = vec![0; size * count];
+        match destination {
+            SocketAddr::V6(address) if address.flowinfo() == STREAM_FLOW_INFO => {
+                let (connection_id, datagrams) = (address.scope_id(), vec![0; size * count]);
                 &mut self
                     .ticks
                     .push_mut(OutgoingTick { connection_id, time: self.time, datagram_size: size, datagrams })
                     .datagrams
             }
-            None => self.udp.allocate_datagrams(socket, destination, size, count),
-        }
-    }
-
-    fn submit_datagrams(
-        &mut self,
-        socket: SocketIndex,
-        destination: SocketAddr,
-        size: usize,
-        count: usize,
-        write: DatagramJob,
-    ) {
-        match find_connection_id(destination) {
-            Some(_) => write(self.allocate_datagrams(socket, destination, size, count)),
-            None => self.udp.submit_datagrams(socket, destination, size, count, write),
+            _ => self.udp.allocate_datagrams(socket, destination, size, count),
         }
     }
 }

@@ -238,13 +238,13 @@ impl Frontend {
         Ok(())
     }
 
-    /// Routes the keys of the batch `tick`, and writes everything for clients that is due in it.
+    /// Routes the keys of the batch `tick`, and seals everything for clients that is due in it.
     fn process_batch(&mut self, now: Now, tick: u64, output: &mut dyn Transmit) {
         let first_skipped_tick = self.clients.get_next_tick();
         let batch = self.clients.take_batch(now.time, tick);
         self.workers.dispatch_keys(now.time, batch, |address| self.clients.is_answer_awaited(address));
         self.send_keys(now, output);
-        self.write_responses(now, first_skipped_tick, tick);
+        self.seal_responses(now, first_skipped_tick, tick);
         self.listener.send_handshake_replies(now, &mut self.pacer);
         self.pacer.schedule_batch(self.links.batch_schedule.get_deadline(tick));
     }

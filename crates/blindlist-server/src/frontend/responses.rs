@@ -22,7 +22,7 @@ struct ResponseBuffers {
 
 impl Frontend {
     /// Passes the pacer the responses that are due in `tick`. The ticks from `first_skipped_tick` up to it did not run.
-    pub(super) fn write_responses(&mut self, now: Now, first_skipped_tick: u64, tick: u64) {
+    pub(super) fn seal_responses(&mut self, now: Now, first_skipped_tick: u64, tick: u64) {
         let versions = self.versions.list_versions(now.time);
         let (timing, buffers) = (self.clients.timing, &mut ResponseBuffers::default());
         // A skipped batch is only a small part of a long client tick, so its sessions still get that tick's response.
@@ -82,7 +82,7 @@ impl Frontend {
             versions: std::mem::take(&mut buffers.listed_versions),
         };
         let shape = if session.phase.is_some() { self.layout.response_shape } else { self.layout.status_shape };
-        self.listener.queue_tick(now, session.id, shape, &mut self.pacer, |writer| {
+        self.listener.send_tick(now, session.id, shape, &mut self.pacer, |writer| {
             status.write_frame(writer);
             if let Some(announcement) = self.keys.create_announcement(&admission) {
                 announcement.write_after_status(writer, &status);
