@@ -17,6 +17,7 @@ CONFIG = tomllib.loads((REPOSITORY / ".ci" / "jobs.toml").read_text())
 # Cargo unifies features over the selected packages, so every command selects the whole workspace and shares its build.
 CARGO_TEST = ["cargo", "test", "--locked", "--workspace", "--no-fail-fast"]
 CLUSTER_TEST_DIRECTORY = REPOSITORY / "crates" / "blindlist" / "tests"
+SIMULATOR_TEST_DIRECTORY = REPOSITORY / "crates" / "blindlist-sim" / "tests"
 # This keeps some idle time for the builds that other jobs wait for.
 BACKGROUND_RESERVED_SHARE = 1 / 4
 # The directories of scenarios/ whose files are no jobs.
@@ -70,24 +71,30 @@ def list_test_names(executable: str, *options: str) -> set[str]:
 
 
 def list_test_jobs() -> list[Job]:
-    """Divides `cargo test --workspace`: each cluster test is a job, and Cargo runs all other tests and the doctests."""
+    """Divides `cargo test --workspace`: each cluster test is a job, and so is each test executable of the simulator,
+    whose clock is virtual. Cargo runs all other tests and the doctests."""
     messages = map(json.loads, ARTIFACTS_PATH.read_text().splitlines())
     artifacts = [message for message in messages if message.get("executable") and message["profile"]["test"]]
-    cluster_test_names: set[str] = set()
+    skipped_names: set[str] = set()
     for artifact in artifacts:
-        executable = artifact["executable"]
+        executable, source_path = artifact["executable"], Path(artifact["target"]["src_path"])
         artifact["test_names"] = list_test_names(executable) - list_test_names(executable, "--ignored")
-        if Path(artifact["target"]["src_path"]).is_relative_to(CLUSTER_TEST_DIRECTORY):
-            cluster_test_names |= artifact["test_names"]
-    skip_options = [f"--skip={name}" for name in sorted(cluster_test_names)]
+        artifact["is_simulated"] = source_path.is_relative_to(SIMULATOR_TEST_DIRECTORY)
+        if artifact["is_simulated"] or source_path.is_relative_to(CLUSTER_TEST_DIRECTORY):
+            skipped_names |= artifact["test_names"]
+    skip_options = [f"--skip={name}" for name in sorted(skipped_names)]
     jobs = [Job("tests/workspace", [*CARGO_TEST, "--", "--exact", *skip_options], CpuClass.SHARED, cpu_count=8)]
-    # --skip applies to every executable, so a test that only has the name of a cluster test also needs a job.
     for artifact in artifacts:
-        for name in sorted(artifact["test_names"] & cluster_test_names):
-            command = [artifact["executable"], "--exact", name, "--nocapture"]
-            directory = Path(artifact["manifest_path"]).parent
-            job_name = f"tests/{artifact['target']['name']}/{name}"
-            jobs.append(Job(job_name, command, CpuClass.SHARED, working_directory=directory))
+        executable, target_name = artifact["executable"], artifact["target"]["name"]
+        directory = Path(artifact["manifest_path"]).parent
+        if artifact["is_simulated"]:
+            job_name = f"tests/simulator/{target_name}"
+            jobs.append(Job(job_name, [executable], CpuClass.BACKGROUND, working_directory=directory))
+            continue
+        # --skip applies to every executable, so a test that only has the name of a skipped one also needs a job.
+        for name in sorted(artifact["test_names"] & skipped_names):
+            command = [executable, "--exact", name, "--nocapture"]
+            jobs.append(Job(f"tests/{target_name}/{name}", command, CpuClass.SHARED, working_directory=directory))
     return configure_jobs(jobs)
 
 
@@ -117,9 +124,9 @@ def configure_jobs(jobs: list[Job]) -> list[Job]:
     durations = read_durations(DURATIONS_PATH)
     for job in jobs:
         job.uses_disk = matches_any(job.name, CONFIG["uses_disk"])
-        for pattern, cpu_count in CONFIG["exclusive"].items():
-            if matches_any(job.name, [pattern]):
-                job.cpu_class, job.cpu_count = CpuClass.EXCLUSIVE, max(job.cpu_count, cpu_count)
+        cpu_counts = [count for pattern, count in CONFIG["exclusive"].items() if matches_any(job.name, [pattern])]
+        if cpu_counts and job.cpu_class is not CpuClass.EXCLUSIVE:
+            job.cpu_class, job.cpu_count = CpuClass.EXCLUSIVE, cpu_counts[-1]
         if job.cpu_class is CpuClass.BACKGROUND:
             job.reserved_share = BACKGROUND_RESERVED_SHARE
         if job.name in durations:

@@ -91,6 +91,9 @@ def main() -> int:
         paths = changes.list_changed_paths(options.changed)
         patterns += changes.list_patterns(paths)
         all_jobs += changes.list_crate_jobs(paths)
+    if not patterns and not options.no_build:
+        # A whole run compiles everything once, so incremental state would only cost time, and make the tests slower.
+        os.environ.setdefault("CARGO_INCREMENTAL", "0")
     patterns = patterns or ["*"]
     selects_tests = any(matches_any("tests", [pattern.split("/")[0]]) for pattern in patterns)
     is_isolated = can_isolate()

@@ -1,69 +1,60 @@
 """Assigns CPUs to jobs. It does no I/O."""
 
 from collections.abc import Iterator
-from math import ceil
 
 from job import CpuClass, Job
 
-# A cluster sizes and pins its threads by its affinity mask, so jobs get whole groups of CPUs, and not one large pool.
-CPUS_PER_GROUP = 2
-# The share of the groups that BACKGROUND jobs never use, and SHARED jobs only while no EXCLUSIVE job waits.
-EXCLUSIVE_GROUP_SHARE = 1 / 3
+# The share of the CPUs that BACKGROUND jobs never use, and SHARED jobs only while no EXCLUSIVE job waits.
+EXCLUSIVE_CPU_SHARE = 7 / 16
 
 
 class Scheduler:
-    """Tracks the reservations on groups of CPUs."""
+    """Tracks the reservations. A cluster sizes and pins its threads by its affinity mask, so each job gets few CPUs."""
 
     def __init__(self, cpus: list[int]) -> None:
-        group_count = max(1, len(cpus) // CPUS_PER_GROUP)
-        bounds = [index * len(cpus) // group_count for index in range(group_count + 1)]
-        self.group_cpus = [cpus[bounds[index] : bounds[index + 1]] for index in range(group_count)]
-        self.all_groups = range(group_count)
-        self.shared_groups = range(int(group_count * EXCLUSIVE_GROUP_SHARE), group_count)
+        self.all_cpus = cpus
+        self.shared_cpus = cpus[int(len(cpus) * EXCLUSIVE_CPU_SHARE) :]
         self.reservations: dict[Job, list[int]] = {}
+        self.reserved_shares = dict.fromkeys(cpus, 0.0)
 
     def assign_cpus(self, ready_jobs: list[Job]) -> Iterator[tuple[Job, list[int]]]:
-        """Reserves CPUs for those of `ready_jobs` that fit, longest first, and yields each with its CPUs."""
+        """Reserves CPUs for those of `ready_jobs` that fit, longest first, and yields each with its affinity mask."""
         is_exclusive_job_ready = any(job.cpu_class is CpuClass.EXCLUSIVE for job in ready_jobs)
-        # The first job of each class that does not fit keeps later jobs off its groups, so that it cannot starve.
-        draining_groups: dict[CpuClass, list[int]] = {}
+        # The first job of each class that does not fit keeps later jobs off its CPUs, so that it cannot starve.
+        draining_cpus: dict[CpuClass, list[int]] = {}
         for job in sorted(ready_jobs, key=lambda job: -job.estimated_seconds):
             if job.cpu_class is CpuClass.SETUP:
                 self.reservations[job] = []
-                yield job, self.get_cpus(job)
+                yield job, self.get_affinity(job)
                 continue
-            group_count = ceil(job.cpu_count / CPUS_PER_GROUP)
             if job.cpu_class is CpuClass.EXCLUSIVE:
-                group_count = min(group_count, len(self.all_groups))
-                candidates = self.list_groups_without_compilers()
+                cpu_count = min(job.cpu_count, len(self.all_cpus))
+                candidates = self.list_cpus_without_compilers()
             else:
-                group_count = min(group_count, len(self.shared_groups))
+                cpu_count = min(job.cpu_count, len(self.shared_cpus))
                 is_confined = is_exclusive_job_ready or job.cpu_class is CpuClass.BACKGROUND
-                candidates = list(reversed(self.shared_groups if is_confined else self.all_groups))
-            excluded_groups = {group for groups in draining_groups.values() for group in groups}
-            candidates = [group for group in candidates if group not in excluded_groups]
-            groups = sorted(candidates, key=self.get_reserved_share)[:group_count]
-            if len(groups) < group_count:
+                candidates = (self.shared_cpus if is_confined else self.all_cpus)[::-1]
+            excluded_cpus = {cpu for cpus in draining_cpus.values() for cpu in cpus}
+            candidates = [cpu for cpu in candidates if cpu not in excluded_cpus]
+            cpus = sorted(candidates, key=self.reserved_shares.__getitem__)[:cpu_count]
+            if len(cpus) < cpu_count:
                 continue
-            if all(self.get_reserved_share(group) + job.reserved_share <= 1 for group in groups):
-                self.reservations[job] = groups
-                yield job, self.get_cpus(job)
+            if all(self.reserved_shares[cpu] + job.reserved_share <= 1 for cpu in cpus):
+                self.reservations[job] = cpus
+                for cpu in cpus:
+                    self.reserved_shares[cpu] += job.reserved_share
+                yield job, self.get_affinity(job)
             else:
-                draining_groups.setdefault(job.cpu_class, groups)
+                draining_cpus.setdefault(job.cpu_class, cpus)
 
     def release_cpus(self, job: Job) -> None:
-        del self.reservations[job]
+        for cpu in self.reservations.pop(job):
+            self.reserved_shares[cpu] -= job.reserved_share
 
-    def get_reserved_share(self, group: int) -> float:
-        return sum(job.reserved_share for job, groups in self.reservations.items() if group in groups)
+    def get_affinity(self, job: Job) -> list[int]:
+        wide_masks = {CpuClass.SETUP: self.all_cpus, CpuClass.BACKGROUND: self.shared_cpus}
+        return sorted(wide_masks.get(job.cpu_class, self.reservations[job]))
 
-    def get_affinity_groups(self, job: Job) -> list[int]:
-        wide_groups = {CpuClass.SETUP: self.all_groups, CpuClass.BACKGROUND: self.shared_groups}
-        return sorted(wide_groups.get(job.cpu_class, self.reservations[job]))
-
-    def get_cpus(self, job: Job) -> list[int]:
-        return [cpu for group in self.get_affinity_groups(job) for cpu in self.group_cpus[group]]
-
-    def list_groups_without_compilers(self) -> list[int]:
-        used = {group for job in self.reservations if not job.is_real_time() for group in self.get_affinity_groups(job)}
-        return [group for group in self.all_groups if group not in used]
+    def list_cpus_without_compilers(self) -> list[int]:
+        used = {cpu for job in self.reservations if not job.is_real_time() for cpu in self.get_affinity(job)}
+        return [cpu for cpu in self.all_cpus if cpu not in used]

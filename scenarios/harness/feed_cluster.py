@@ -45,6 +45,8 @@ class FeedCluster(Cluster):
     ) -> None:
         self.generate_files(
             *f"--base-port 14000 --max-records {max_records} --tick-ms 400 --clients 2 --slots-per-tick 32".split(),
+            # The publisher is under test, so each operator has the fewest workers.
+            *"--pool-workers 2 --worker-threads 1".split(),
             *"--set publisher_count=2 --set generation.min_version_interval_ms=500".split(),
             f"--set=generation.publish_interval_ms={poll_interval_seconds * 1000}",
             *options,

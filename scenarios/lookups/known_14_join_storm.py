@@ -1,4 +1,4 @@
-# cpus: 5
+# cpus: 6
 """KEY11, AVA2: 45,000 clients join at once beside 1,500 admitted ones, within the capacity of the group, while the frontends
 share one CPU. 99% of the admitted clients' slots must stay on time, and the storm must end. Needs five CPUs.
 --control lets the same clients join at 1,000 per second."""

@@ -1,7 +1,7 @@
 """A pool of a loaded `fleet` cluster loses a machine and then gains one, while versions arrive.
 99.9% of the slots stay on time, and no other node restarts."""
 
-# cpus: 3
+# cpus: 4
 
 import json
 import signal

@@ -45,6 +45,8 @@ def test_scenario():
     assert wait_until(lambda: min(list_versions()) >= version, 10 * deployment.tick_seconds), "an agent lags"
     time.sleep(4)
     print_log(f"refused slots of each agent: {list_refused_counts()}")
+    for name in deployment.get_names("frontend"):
+        print_log(name, deployment.get_status(name)["details"]["counters"]["refusals"])
     return any(list_refused_counts())
 
 

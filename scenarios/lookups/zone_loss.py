@@ -1,4 +1,4 @@
-# cpus: 3
+# cpus: 4
 """AVA2: every process in one zone of `plan --zones 3` dies, at all three parties and with the planned number of clients.
 99.9% of the slots must be on time from the second tick, and a new version must be saved.
 The simulator's test `pool::zones` has the same fault with workers that are bound by their scan."""

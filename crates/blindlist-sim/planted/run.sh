@@ -7,8 +7,10 @@ output_directory=$(realpath -m "${CARGO_TARGET_DIR:-target}")/planted
 export CARGO_TARGET_DIR=$output_directory/target RUST_BACKTRACE=0 CARGO_PROFILE_DEV_DEBUG=0 CARGO_INCREMENTAL=0
 selected_names=" $* "
 mutations=() expectations=()
+# Cargo unifies features over the selected packages, so with one selection each dependency compiles once.
+export package_options="-p blindlist-sim -p blindlist-server"
 declare -A test_targets
-test_target=(-p blindlist-sim --test simulation)
+test_target=(--test simulation)
 
 # Arguments: NAME FILE ORIGINAL REPLACEMENT TEST EXPECTED_OUTPUT
 # ORIGINAL is in the body of a function. If that returns `impl Trait`, REPLACEMENT must keep the type.
@@ -23,7 +25,7 @@ check_planted_bug() {
 expect_test_failure() {
     local name=$1 test_name=$3 expected=$4 output
     # shellcheck disable=SC2086 # TEST_TARGET is a list of options.
-    if output=$(PLANTED_BUG=$name cargo test -q --locked $2 -- "$test_name" 2>&1); then
+    if output=$(PLANTED_BUG=$name cargo test -q --locked $package_options $2 -- "$test_name" 2>&1); then
         echo "$name: NOT CAUGHT by $test_name"
         return 1
     elif [[ $output == *"test result: FAILED"* && $output == *"$expected"* ]]; then
@@ -183,7 +185,7 @@ check_planted_bug wrong-suspected-type blindlist-table/src/prefilter/format.rs \
     'ThreatType::ALL[type_index as usize]' 'ThreatType::ALL[type_index as usize ^ 1]' \
     every_seed_keeps 'was suspected of another threat'
 
-test_target=(-p blindlist-sim --test lookup_path)
+test_target=(--test lookup_path)
 check_planted_bug adoption-by-lease-index blindlist-server/src/frontend/clients/slots.rs \
     'self.tagger.is_owner(holder.ticket_id, address)' 'true' \
     share_never_reaches '0 passed; 2 failed'
@@ -227,7 +229,7 @@ check_planted_bug link-sheds-by-age blindlist-server/src/frontend/workers/pool.r
     '> MAX_BACKLOG_TICKS *' '> 1000 * MAX_BACKLOG_TICKS *' \
     overloaded_links 'Outcomes'
 
-test_target=(-p blindlist-server --lib)
+test_target=(--lib)
 check_planted_bug spare-answers-in-order blindlist-server/src/worker/evaluator.rs \
     'if answers.len() > slot_count {' 'if answers.len() > 1000 * slot_count {' \
     answers_in_spare_capacity 'assertion'
@@ -238,13 +240,14 @@ mkdir -p "$output_directory/source"
 tar --exclude=target -cf - Cargo.toml Cargo.lock crates deploy fuzz | tar --touch -C "$output_directory/source" -xf -
 cd "$output_directory/source"
 python3 -B crates/blindlist-sim/planted/insert.py "${mutations[@]}"
+# The tests run no code of these packages, which only the example `faulty_node` and the client's downloads use.
+printf '[profile.dev.package.%s]\nopt-level = 0\n' blindlist-{api,deploy,feed,publisher,sources} clap_builder psl rustls ureq >>Cargo.toml
 # The mutations cause warnings, which would be repeated in the output that must contain EXPECTED_OUTPUT.
 export RUSTFLAGS="${RUSTFLAGS:-} --cap-lints=allow"
-for options in "${!test_targets[@]}"; do
-    # shellcheck disable=SC2086 # It is a list of options.
-    cargo test -q --locked --no-run $options
-done
+# shellcheck disable=SC2068,SC2086 # These are lists of options.
+cargo test -q --locked --no-run $package_options ${!test_targets[@]}
 echo "built in $SECONDS s"
 export -f expect_test_failure
-# The tests of many seeds start one thread for each CPU.
+# A test of many seeds finishes the seed of each of its threads after the first failure, so more threads only add work.
+export RAYON_NUM_THREADS=4
 printf '%s\0' "${expectations[@]}" | xargs -0 -n 4 -P $((($(nproc) + 2) / 3)) bash -c 'expect_test_failure "$@"' bash

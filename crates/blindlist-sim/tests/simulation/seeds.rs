@@ -17,7 +17,8 @@ fn list_seeds() -> impl Iterator<Item = u64> {
 #[test]
 fn every_seed_keeps_every_promise() {
     let failures = Mutex::new(Vec::new());
-    let thread_count = std::thread::available_parallelism().map_or(1, usize::from);
+    // This is the number of CPUs, unless `planted/run.sh` has set `RAYON_NUM_THREADS`.
+    let thread_count = rayon::current_num_threads();
     let statistics = run_seeds(list_seeds(), thread_count, |failure| {
         failures.lock().unwrap().push(failure.to_string());
         ControlFlow::Break(())
