@@ -54,6 +54,8 @@ Subresources still fail after 5 s of silence, and at once while it lasts, since 
 **A second timer released listed requests.** While protection is not on, a check without a prefilter match is released after four heartbeats. Those were also counted in the browser,
 so a check that waited 4 s in a backlog, before the agent had read it, went out although the prefilter lists it. Only the responses to heartbeats that were sent after the check now count, with one outstanding at a time.
 
+The flood of 70 frames then passed 5 of 5 runs in Firefox on two busy vCPUs, which is too few to exclude a rate of 1 in 36. Two deterministic tests therefore delay the messages: both fail with the previous binary in Chromium.
+
 Tests in `faults`: "blocks while the agent hangs, and checks again on request" is replaced by "holds a POST and a listed page while the agent hangs, and continues both when it answers",
 which needs no click. "Check again" keeps its test with a silent operator. New are "does not take a delay of the native messages ...", "fails a subresource while the agent hangs ..." and "releases no listed request in an outage ...", and two unit tests of the relay. The flood tests are unchanged.
 
