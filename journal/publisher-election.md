@@ -55,6 +55,10 @@ That comparison alone lost a file that was delivered after the leader's last pol
 A host that had the imported bytes, and then others for the first time, has seen what the leader would have applied. The rule refuses when in doubt: the host was down while two files arrived, two arrived within 2 s,
 the hosts get different bytes, or the delivery is a revert. It cannot detect an old copy that the host never had and that replaces the current file with a new time; a leader applies that too.
 
+**A revert that a host has missed.** After the imports `A, B, A`, a host that still had `B` took it for the successor of `A`, and so listed again what the revert had removed. The stamp of a revert now also has the digest
+of the newest contents on the importer's host, and a file must follow both. A host that never had those contents cannot place any file, and reports it as `outdated`.
+An importer whose own host never had `B`, or whose history is lost, cannot know that `A` is a revert.
+
 ## Mixed counts
 
 A publisher with `publisher_count = 2` was elected alone by stores with 3, which accept the other two as confirmers. Reports now carry the count, and both rules need it equal.

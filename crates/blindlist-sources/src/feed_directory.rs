@@ -73,10 +73,12 @@ impl FeedDirectory {
 
     /// Returns the stamp of an import of `file` as `name` by this publisher.
     pub(crate) fn create_stamp(&self, name: &str, file: &FeedFile) -> ImportStamp {
+        let (file_digest, reverted_digest) = self.history.find_digests(name, file).unzip();
         ImportStamp {
             modification_time: file.modification_time,
             publisher_id: Some(self.publisher_id),
-            file_digest: self.history.get_digest(name, file),
+            file_digest,
+            reverted_digest: reverted_digest.flatten(),
         }
     }
 

@@ -21,6 +21,8 @@ pub(crate) struct ImportStamp {
     pub publisher_id: Option<u64>,
     /// That of the last one, unless it was downloaded or an earlier release has imported it.
     pub file_digest: Option<FileDigest>,
+    /// If the last one has returned to earlier contents, that of the newest contents that it has thereby reverted.
+    pub reverted_digest: Option<FileDigest>,
 }
 
 /// The last file of a feed of which nothing was held.

@@ -110,16 +110,25 @@ impl FileHistory {
         lock(&self.state).0.as_ref()?.get(name)?.get_digest(file)
     }
 
-    /// Returns whether this host has had the file of `published`, and has had the contents of `file` only after it.
+    /// Like [`Self::get_digest`], and also returns the digest of the newest contents of `name` if `file` reverts them.
+    pub fn find_digests(&self, name: &str, file: &FeedFile) -> Option<(FileDigest, Option<FileDigest>)> {
+        let state = lock(&self.state);
+        let history = state.0.as_ref()?.get(name)?;
+        let digest = history.get_digest(file)?;
+        Some((digest, history.digests.last().copied().filter(|newest| *newest != digest)))
+    }
+
+    /// Returns whether this host has had the file of `published` and any that it has reverted, and has had the contents
+    /// of `file` only after them.
     /// Before the first import of `name`, that is the directory without it.
     pub fn follows_import(&self, name: &str, file: &FeedFile, published: &ImportStamp) -> bool {
         let state = lock(&self.state);
         let Some(history) = state.0.as_ref().and_then(|histories| histories.get(name)) else { return false };
         let find_index = |digest| history.digests.iter().position(|known| *known == digest);
+        let file_index = history.get_digest(file).and_then(find_index);
+        let precedes_file = |digest| find_index(digest).is_some_and(|index| Some(index) < file_index);
         match published.file_digest {
-            Some(digest) => {
-                find_index(digest).is_some_and(|index| Some(index) < history.get_digest(file).and_then(find_index))
-            }
+            Some(digest) => precedes_file(digest) && published.reverted_digest.is_none_or(precedes_file),
             None => history.is_new && published.modification_time == FileTime::default(),
         }
     }

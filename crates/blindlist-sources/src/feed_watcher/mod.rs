@@ -16,7 +16,7 @@ pub use self::report::{FEED_DIRECTORY_NAME, FeedReport, FeedsReport};
 use crate::catalog::Catalog;
 use crate::feed_files::{DirectoryListing, FeedFile, SETTINGS_FILE_NAME, may_be_temporary};
 use crate::feed_settings::{WatchedSettings, normalize_settings, parse_settings};
-use crate::feed_state::{FileDigest, ImportStamp, PublishedSettings};
+use crate::feed_state::{FileDigest, FileTime, ImportStamp, PublishedSettings};
 use crate::{EditContext, Failure, FeedAction, FeedBatch, FeedDirectory, FeedRefusal, ListEditor, PublishReport};
 
 /// How often the watcher checks whether its publisher has become the leader, or a standby.
@@ -203,8 +203,8 @@ impl FeedWatcher {
         let (published, unix_seconds) = (&snapshot.catalog.settings, snapshot.unix_seconds);
         let (mut settings, mut fault) = (published.clone(), None);
         if is_accepted {
-            // The digest keeps a successor from taking its copy of removed settings for new ones.
-            let stamp = ImportStamp { file_digest: published.stamp.file_digest, ..ImportStamp::default() };
+            // The digests keep a successor from taking its copy of removed settings for new ones.
+            let stamp = ImportStamp { modification_time: FileTime::default(), publisher_id: None, ..published.stamp };
             settings = PublishedSettings { text: String::new(), stamp };
         }
         if let Some((file, text)) = &snapshot.listing.settings {

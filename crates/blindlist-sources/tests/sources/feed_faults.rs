@@ -280,6 +280,29 @@ fn successor_imports_the_files_that_arrived_after_the_last_poll_of_the_leader() 
 }
 
 #[test]
+fn successor_whose_host_has_missed_a_revert_imports_only_a_later_file() {
+    let [first, reverted, later] = [0..2, 0..3, 1..2].map(|indices| format_hosts("feed", indices));
+    for (file, expected) in [(&reverted, &first), (&later, &later)] {
+        for has_other_successor in [false, true] {
+            let mut publisher = Publisher::new();
+            for contents in [&first, &reverted] {
+                publisher.update_feed("feed", contents);
+                publisher.poll_standby();
+            }
+            publisher.update_feed("feed", &first);
+            if has_other_successor {
+                // This publisher imports the same bytes, and has never had the reverted ones.
+                publisher.write_file("feed", &first);
+                publisher.fail_over();
+            }
+            publisher.write_file("feed", file);
+            publisher.elect_standby();
+            publisher.expect_list(expected);
+        }
+    }
+}
+
+#[test]
 fn successor_ignores_old_copies_with_new_modification_times() {
     let mut publisher = Publisher::new();
     publisher.poll_standby();

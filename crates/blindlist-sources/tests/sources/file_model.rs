@@ -143,6 +143,8 @@ struct FeedModel {
     superseded_day: u64,
     importer: Option<u64>,
     imported_lines: Option<File>,
+    /// The newest lines that the import of `imported_lines` has reverted.
+    reverted_lines: Option<File>,
     is_rolled_back: bool,
 }
 
@@ -152,15 +154,20 @@ impl FeedModel {
         (self.last_entry, self.applied_count) = (file.entries.last().cloned(), file.entries.len());
     }
 
-    fn record_file(&mut self, file: &File, clock: u64, publisher: u64) -> u64 {
+    /// `seen` has the lines of each file that `publisher` has seen.
+    fn record_file(&mut self, file: &File, clock: u64, (publisher, seen): (u64, &[Option<File>])) -> u64 {
         self.delayed.clear();
-        self.imported_lines = Some(file.get_lines());
+        let lines = Some(file.get_lines());
+        let newest = seen.iter().max_by_key(|&lines| seen.iter().position(|known| known == lines));
+        let reverted = newest.filter(|&newest| *newest != lines).cloned().flatten();
+        self.reverted_lines = self.reverted_lines.take().filter(|_| self.imported_lines == lines).or(reverted);
+        self.imported_lines = lines;
         self.imported.take_if(|(contents, _)| *contents != file.get_contents());
         (self.exists, self.importer, self.latest_day) = (true, Some(publisher), self.latest_day.max(file.day));
         self.imported.get_or_insert((file.get_contents(), clock)).1
     }
 
-    fn import_file(&mut self, file: &File, is_inherited: bool, clock: u64, publisher: u64) {
+    fn import_file(&mut self, file: &File, is_inherited: bool, clock: u64, publisher: (u64, &[Option<File>])) {
         let (mut entries, exceptions) = file.get_contents();
         let previous = self.delayed.clone();
         let missing_count = self.entries.difference(&entries).count() + self.exceptions.difference(&exceptions).count();
@@ -237,11 +244,13 @@ impl Model {
         for ((feed, file), seen) in self.feeds.iter_mut().zip(&self.files).zip(&self.seen_lines[&self.publisher]) {
             if let Some((file, is_initial)) = file {
                 feed.importer = feed.importer.or(predecessor.filter(|_| *is_initial));
-                let [published_index, file_index] = [&feed.imported_lines, &Some(file.get_lines())]
-                    .map(|lines| seen.iter().position(|known| known == lines));
-                let is_successor = published_index.is_some() && published_index < file_index;
+                let find_index = |lines: &Option<File>| seen.iter().position(|known| known == lines);
+                let file_index = find_index(&Some(file.get_lines()));
+                let precedes_file = |lines| find_index(lines).is_some_and(|index| Some(index) < file_index);
+                let is_successor = precedes_file(&feed.imported_lines)
+                    && (feed.reverted_lines.is_none() || precedes_file(&feed.reverted_lines));
                 let is_inherited = *is_initial && is_foreign(feed) && !is_successor;
-                feed.import_file(file, is_inherited, self.clock, self.publisher);
+                feed.import_file(file, is_inherited, self.clock, (self.publisher, seen));
             }
         }
     }
@@ -288,13 +297,14 @@ impl Model {
     }
 
     fn accept_feed(&mut self, publisher: &Publisher, index: usize) {
+        self.observe_files(self.publisher);
         let (feed, file) = (&mut self.feeds[index], self.files[index].as_ref());
         let result = publisher.watcher.accept_feed(FEED_NAMES[index], EditContext::default());
         assert_eq!(result.is_ok(), feed.exists || file.is_some(), "{result:?}");
         if let Some((file, _)) = file {
             (feed.latest_day, feed.applied_day, feed.superseded_day) = (0, file.day, file.day);
-            feed.is_rolled_back = false;
-            feed.record_file(file, self.clock, self.publisher);
+            (feed.is_rolled_back, feed.reverted_lines) = (false, None);
+            feed.record_file(file, self.clock, (self.publisher, &self.seen_lines[&self.publisher][index]));
             feed.apply_file(file);
         } else {
             let (latest_day, importer) = (feed.latest_day, feed.importer);
@@ -304,6 +314,7 @@ impl Model {
                 superseded_day: latest_day,
                 importer,
                 imported_lines: feed.imported_lines.take(),
+                reverted_lines: feed.reverted_lines.take(),
                 ..FeedModel::default()
             };
         }
