@@ -15,6 +15,8 @@
 //! A *slice answer* is the shard's part of the row, then of levels 1 to `depth`. A node's selection bit is the XOR of
 //! those of the partition's rows below it. The partitions' answers XOR to their sub-table's.
 
+use std::ops::Range;
+
 use crate::{SliceSpec, xor_into};
 
 pub(crate) const SLICE_MAGIC: [u8; 4] = *b"BLSL";
@@ -90,13 +92,28 @@ pub struct PatchLevel<'a> {
     /// The Merkle level, or 0 for rows.
     pub level: u32,
     indices: &'a [[u8; 4]],
-    differences: std::slice::ChunksExact<'a, u8>,
+    /// `width` bytes for each index.
+    differences: &'a [u8],
+    width: usize,
 }
 
 impl<'a> PatchLevel<'a> {
     /// Returns each changed row or node as its index and the XOR of its old and new values.
     pub fn entries(&self) -> impl Iterator<Item = (usize, &'a [u8])> {
-        self.indices.iter().map(|&index| u32::from_le_bytes(index) as usize).zip(self.differences.clone())
+        self.select_entries(0..usize::MAX)
+    }
+
+    pub(crate) fn count_entries(&self) -> usize {
+        self.indices.len()
+    }
+
+    /// Returns the entries whose indices are in `range`.
+    pub(crate) fn select_entries(&self, range: Range<usize>) -> impl Iterator<Item = (usize, &'a [u8])> {
+        let start = self.indices.partition_point(|&index| (u32::from_le_bytes(index) as usize) < range.start);
+        let indices = self.indices[start..].iter().map(|&index| u32::from_le_bytes(index) as usize);
+        indices
+            .take_while(move |&index| index < range.end)
+            .zip(self.differences[start * self.width..].chunks_exact(self.width))
     }
 
     /// Applies the entries to the encoded `values` of their level.
@@ -119,7 +136,7 @@ pub(crate) fn parse_patch<'a>(spec: &SliceSpec, bytes: &'a [u8]) -> Result<Vec<P
         let width = spec.coding().get_width(level);
         let count = u32::from_le_bytes(take(1, 4)?.as_chunks().0[0]) as usize;
         let indices = take(count, 4)?.as_chunks().0;
-        let patch_level = PatchLevel { level, indices, differences: take(count, width)?.chunks_exact(width) };
+        let patch_level = PatchLevel { level, indices, differences: take(count, width)?, width };
         let mut allowed = spec.get_index_range(level);
         for (index, _) in patch_level.entries() {
             if !allowed.contains(&index) {

@@ -30,39 +30,80 @@ impl WordFormat {
         }
     }
 
+    /// XORs each of `bytes` into `row` of one of `words`.
+    #[inline(always)]
+    fn xor_bytes(self, row: usize, bytes: &[u8], words: &mut [Word]) {
+        for (word, &byte) in words.iter_mut().zip(bytes) {
+            *word = (u64::from_le_bytes(*word) ^ self.pack_byte(row, byte)).to_le_bytes();
+        }
+    }
+
+    /// Returns `row` of `word`.
+    #[inline(always)]
+    fn unpack_byte(self, row: usize, word: u64) -> u8 {
+        let rows = match self {
+            Self::Plain => word,
+            Self::BitMatrix => transpose_bits(word.swap_bytes()),
+        };
+        (rows >> (8 * row)) as u8
+    }
+
     /// Fills `words`, at most a stripe, from `first_column` on of the 8 rows in `group`. Columns after a row's end are zero.
     #[inline(always)]
     pub fn pack_stripe(self, group: &[u8], first_column: usize, words: &mut [Word]) {
         let (width, columns) = locate_stripe(group, first_column);
-        let mut square = [0; 8];
-        for (row, value) in square.iter_mut().enumerate() {
-            let mut bytes = [0; STRIPE_WIDTH];
-            copy_prefix(&mut bytes, &group[row * width..][columns.clone()]);
-            *value = u64::from_le_bytes(bytes);
+        // A whole stripe stays in registers.
+        if columns.len() == STRIPE_WIDTH && words.len() == STRIPE_WIDTH {
+            let mut square = [0; 8];
+            for (row, value) in square.iter_mut().enumerate() {
+                *value = u64::from_le_bytes(*group[row * width + first_column..].first_chunk().expect("columns fit"));
+            }
+            return words
+                .iter_mut()
+                .zip(self.pack_square(square))
+                .for_each(|(word, value)| *word = value.to_le_bytes());
         }
-        if let Self::BitMatrix = self {
-            transpose_fields::<1>(&mut square);
-            square.reverse();
+        let mut rows = [[0; STRIPE_WIDTH]; GROUP_ROW_COUNT];
+        for (bytes, row) in rows.iter_mut().zip(group.chunks(width)) {
+            bytes[..columns.len()].copy_from_slice(&row[columns.clone()]);
         }
-        transpose_fields::<8>(&mut square);
-        copy_prefix(words, &square.map(u64::to_le_bytes));
+        let packed = self.pack_square(rows.map(u64::from_le_bytes));
+        words.iter_mut().zip(packed).for_each(|(word, value)| *word = value.to_le_bytes());
     }
 
     /// The inverse of [`WordFormat::pack_stripe`].
     #[inline(always)]
     pub fn unpack_stripe(self, words: &[Word], first_column: usize, group: &mut [u8]) {
         let (width, columns) = locate_stripe(group, first_column);
-        let mut padded_words = [Word::default(); STRIPE_WIDTH];
-        copy_prefix(&mut padded_words, words);
-        let mut square = padded_words.map(u64::from_le_bytes);
-        transpose_fields::<8>(&mut square);
+        if columns.len() == STRIPE_WIDTH && words.len() == STRIPE_WIDTH {
+            let mut square = [0; 8];
+            square.iter_mut().zip(words).for_each(|(value, word)| *value = u64::from_le_bytes(*word));
+            for (row, value) in self.unpack_square(square).into_iter().enumerate() {
+                group[row * width + first_column..][..STRIPE_WIDTH].copy_from_slice(&value.to_le_bytes());
+            }
+            return;
+        }
+        let padded = std::array::from_fn(|column| words.get(column).map_or(0, |word| u64::from_le_bytes(*word)));
+        for (row, value) in group.chunks_mut(width).zip(self.unpack_square(padded)) {
+            row[columns.clone()].copy_from_slice(&value.to_le_bytes()[..columns.len()]);
+        }
+    }
+
+    #[inline(always)]
+    fn pack_square(self, rows: Square) -> Square {
+        let mut words = transpose_bytes(rows);
         if let Self::BitMatrix = self {
-            square.reverse();
-            transpose_fields::<1>(&mut square);
+            words.iter_mut().for_each(|word| *word = transpose_bits(*word).swap_bytes());
         }
-        for (row, value) in square.iter().enumerate() {
-            copy_prefix(&mut group[row * width..][columns.clone()], &value.to_le_bytes());
+        words
+    }
+
+    #[inline(always)]
+    fn unpack_square(self, mut words: Square) -> Square {
+        if let Self::BitMatrix = self {
+            words.iter_mut().for_each(|word| *word = transpose_bits(word.swap_bytes()));
         }
+        transpose_bytes(words)
     }
 }
 
@@ -73,68 +114,106 @@ fn locate_stripe(group: &[u8], first_column: usize) -> (usize, Range<usize>) {
     (width, first_column..width.min(first_column + STRIPE_WIDTH))
 }
 
-/// Copies up to the shorter length, which is at most a stripe. A whole stripe needs no call of `memcpy`.
+/// Exchanges byte `i` of element `j` with byte `j` of element `i`.
+#[cfg(target_arch = "x86_64")]
 #[inline(always)]
-fn copy_prefix<T: Copy>(target: &mut [T], source: &[T]) {
-    match target.len().min(source.len()) {
-        STRIPE_WIDTH => target[..STRIPE_WIDTH].copy_from_slice(&source[..STRIPE_WIDTH]),
-        length => target[..length].copy_from_slice(&source[..length]),
-    }
-}
-
-/// Exchanges field `i` of element `j` with field `j` of element `i`, in every run of 8 fields of `BITS` bits (Warren,
-/// "Hacker's Delight", section 7-3).
-#[inline(always)]
-fn transpose_fields<const BITS: usize>(square: &mut Square) {
-    for (distance, indices) in [(4, [0, 1, 2, 3]), (2, [0, 1, 4, 5]), (1, [0, 2, 4, 6])] {
-        let shift = distance * BITS;
-        let mask = u64::MAX / ((1 << shift) + 1);
-        for index in indices {
-            let swapped = (square[index] >> shift ^ square[index + distance]) & mask;
-            square[index + distance] ^= swapped;
-            square[index] ^= swapped << shift;
+fn transpose_bytes(square: Square) -> Square {
+    use std::arch::x86_64::{__m128i, _mm_unpackhi_epi8 as interleave_high, _mm_unpacklo_epi8 as interleave_low};
+    // SAFETY: SSE2 is part of x86-64, both types have 64 bytes, and every bit pattern is valid for both.
+    unsafe {
+        let mut vectors = std::mem::transmute::<Square, [__m128i; 4]>(square);
+        for _ in 0..3 {
+            let [a, b, c, d] = vectors;
+            vectors = [interleave_low(a, c), interleave_high(a, c), interleave_low(b, d), interleave_high(b, d)];
         }
+        std::mem::transmute::<[__m128i; 4], Square>(vectors)
     }
 }
 
-/// Groups that are converted together: their rows stay in the L1 cache, and their words are consecutive.
-const BLOCK_GROUP_COUNT: usize = 4;
+#[cfg(not(target_arch = "x86_64"))]
+#[inline(always)]
+fn transpose_bytes(square: Square) -> Square {
+    std::array::from_fn(|column| u64::from_le_bytes(square.map(|row| row.to_le_bytes()[column])))
+}
+
+/// Exchanges bit `i` of byte `j` with bit `j` of byte `i` (Warren, "Hacker's Delight", section 7-3).
+#[inline(always)]
+fn transpose_bits(mut word: u64) -> u64 {
+    for (shift, mask) in [(7, 0x00aa_00aa_00aa_00aa), (14, 0x0000_cccc_0000_cccc), (28, 0x0000_0000_f0f0_f0f0)] {
+        let swapped = (word ^ word >> shift) & mask;
+        word ^= swapped ^ swapped << shift;
+    }
+    word
+}
+
+/// Calls `function` with the widest vectors of this CPU, for which the compiler vectorizes what is inlined into it.
+#[multiversion::multiversion(targets("x86_64+avx512f+avx512bw+avx512dq+avx512vl", "x86_64+avx2"))]
+fn run_vectorized<F: FnOnce()>(function: F) {
+    function();
+}
+
+/// Groups that are converted together: their rows stay in the cache, and their words are long enough to be prefetched.
+const BLOCK_GROUP_COUNT: usize = 32;
 
 impl Segment {
     /// XORs the consecutive `rows` of the whole segment into the `words` of a leaf.
     pub fn xor_rows(&self, format: WordFormat, rows: &[u8], words: &mut [Word]) {
-        self.visit_squares(|group, first_column, word_range| {
-            let mut packed = [Word::default(); STRIPE_WIDTH];
-            format.pack_stripe(&rows[group], first_column, &mut packed);
-            xor_into(words[word_range].as_flattened_mut(), packed.as_flattened());
-        });
+        self.visit_squares(
+            #[inline(always)]
+            |group, first_column, word_range| {
+                let mut packed = [Word::default(); STRIPE_WIDTH];
+                format.pack_stripe(&rows[group], first_column, &mut packed);
+                xor_into(words[word_range].as_flattened_mut(), packed.as_flattened());
+            },
+        );
     }
 
     /// Overwrites the segment in the `words` of a leaf with consecutive `rows`.
     pub fn pack_rows(&self, format: WordFormat, rows: &[u8], words: &mut [Word]) {
-        self.visit_squares(|group, first_column, word_range| {
-            format.pack_stripe(&rows[group], first_column, &mut words[word_range])
-        });
+        self.visit_squares(
+            #[inline(always)]
+            |group, first_column, word_range| format.pack_stripe(&rows[group], first_column, &mut words[word_range]),
+        );
     }
 
     /// The inverse of [`Segment::pack_rows`].
     pub fn unpack_rows(&self, format: WordFormat, words: &[Word], rows: &mut [u8]) {
-        self.visit_squares(|group, first_column, word_range| {
-            format.unpack_stripe(&words[word_range], first_column, &mut rows[group])
-        });
+        self.visit_squares(
+            #[inline(always)]
+            |group, first_column, word_range| format.unpack_stripe(&words[word_range], first_column, &mut rows[group]),
+        );
+    }
+
+    /// Fills `value` from `first_column` on of `row` of the segment in the `words` of a leaf.
+    pub fn read_row(&self, format: WordFormat, words: &[Word], row: usize, first_column: usize, value: &mut [u8]) {
+        for (column, byte) in (first_column..).zip(value) {
+            let word = words[self.get_word_index(row / GROUP_ROW_COUNT, column)];
+            *byte = format.unpack_byte(row % GROUP_ROW_COUNT, u64::from_le_bytes(word));
+        }
     }
 
     /// XORs `difference` into `row` of the segment in the `words` of a leaf.
     pub fn xor_row(&self, format: WordFormat, row: usize, difference: &[u8], words: &mut [Word]) {
-        for (stripe, bytes) in self.stripes().zip(difference.chunks(STRIPE_WIDTH)) {
-            // Most changes affect one record of a row, and the other stripes would only cause cache misses.
-            if !is_zero(bytes) {
-                let words = &mut words[self.get_word_index(row / GROUP_ROW_COUNT, stripe.start)..];
-                for (word, &byte) in words.iter_mut().zip(bytes) {
-                    *word = (u64::from_le_bytes(*word) ^ format.pack_byte(row % GROUP_ROW_COUNT, byte)).to_le_bytes();
+        let (group, row) = (row / GROUP_ROW_COUNT, row % GROUP_ROW_COUNT);
+        run_vectorized(
+            #[inline(always)]
+            || {
+                let (stripes, remainder) = difference.as_chunks::<STRIPE_WIDTH>();
+                for (column, &bytes) in (0..).step_by(STRIPE_WIDTH).zip(stripes) {
+                    // Most changes affect one record of a row, and the other stripes would only cause cache misses.
+                    if bytes != [0; STRIPE_WIDTH] {
+                        format.xor_bytes(row, &bytes, &mut words[self.get_word_index(group, column)..][..STRIPE_WIDTH]);
+                    }
                 }
-            }
-        }
+                if !remainder.is_empty() {
+                    format.xor_bytes(
+                        row,
+                        remainder,
+                        &mut words[self.get_word_index(group, stripes.len() * STRIPE_WIDTH)..],
+                    );
+                }
+            },
+        );
     }
 
     /// Calls `visit` for each group of each stripe, with the group's bytes in consecutive rows, the stripe's first
@@ -142,18 +221,23 @@ impl Segment {
     #[inline(always)]
     fn visit_squares(&self, mut visit: impl FnMut(Range<usize>, usize, Range<usize>)) {
         let group_size = GROUP_ROW_COUNT * self.width;
-        for first_group in (0..self.group_count()).step_by(BLOCK_GROUP_COUNT) {
-            for stripe in self.stripes() {
-                for group in first_group..self.group_count().min(first_group + BLOCK_GROUP_COUNT) {
-                    let word_index = self.get_word_index(group, stripe.start);
-                    visit(
-                        group * group_size..(group + 1) * group_size,
-                        stripe.start,
-                        word_index..word_index + stripe.len(),
-                    );
+        run_vectorized(
+            #[inline(always)]
+            || {
+                for first_group in (0..self.group_count()).step_by(BLOCK_GROUP_COUNT) {
+                    for stripe in self.stripes() {
+                        for group in first_group..self.group_count().min(first_group + BLOCK_GROUP_COUNT) {
+                            let word_index = self.get_word_index(group, stripe.start);
+                            visit(
+                                group * group_size..(group + 1) * group_size,
+                                stripe.start,
+                                word_index..word_index + stripe.len(),
+                            );
+                        }
+                    }
                 }
-            }
-        }
+            },
+        );
     }
 }
 

@@ -16,6 +16,8 @@ use crate::{Backend, SliceError, SliceSpec};
 
 /// The fewest bytes that one thread converts. Less than twice as many are converted on the calling thread.
 const MIN_TASK_SIZE: usize = 2 << 20;
+/// The same for the entries of patches.
+const MIN_TASK_ENTRY_COUNT: usize = 1 << 14;
 /// The bytes that are converted between two calls of a reader or writer.
 const STREAM_BUFFER_SIZE: usize = 16 << 20;
 
@@ -39,7 +41,7 @@ impl Slice {
         }
         let mut top_levels = TopLevels::new_zeroed(spec);
         top_levels.iter_levels_mut().for_each(|(level, values)| values.copy_from_slice(levels[level as usize]));
-        slice.xor_top_levels(&top_levels);
+        slice.xor_levels(&[], &top_levels);
         Ok(slice)
     }
 
@@ -59,7 +61,7 @@ impl Slice {
         }
         let mut top_levels = TopLevels::new_zeroed(spec);
         top_levels.iter_levels_mut().try_for_each(|(_, values)| read_bytes(values))?;
-        slice.xor_top_levels(&top_levels);
+        slice.xor_levels(&[], &top_levels);
         Ok(slice)
     }
 
@@ -237,36 +239,41 @@ impl Slice {
         if values.len() == segment.encoded_size() {
             return segment.unpack_rows(format, words, values);
         }
-        let mut rows = vec![0; segment.encoded_size()];
-        segment.unpack_rows(format, words, &mut rows);
-        let rows = rows.chunks(segment.width).skip(first_index % (LEAF_ROWS >> level).max(1));
         let (first_column, width) = (coding.get_answer_offset(level) - segment.answer_offset, coding.get_width(level));
-        for (value, row) in values.chunks_mut(width).zip(rows) {
-            value.copy_from_slice(&row[first_column..][..width]);
+        for (row, value) in (first_index % (LEAF_ROWS >> level).max(1)..).zip(values.chunks_mut(width)) {
+            segment.read_row(format, words, row, first_column, value);
         }
     }
 
     fn xor_patch_levels(&mut self, patch_levels: &[PatchLevel]) {
-        let format = self.backend.word_format();
-        for patch_level in patch_levels.iter().filter(|patch_level| patch_level.level < TOP_LEVEL) {
-            let segment = self.get_segment(patch_level.level);
-            for (index, difference) in patch_level.entries() {
-                let words = self.get_leaf_mut(index / segment.row_count());
-                segment.xor_row(format, index % segment.row_count(), difference, words);
-            }
-        }
-        self.xor_top_levels(&TopLevels::from_patches(self.spec, patch_levels));
+        self.xor_levels(patch_levels, &TopLevels::from_patches(self.spec, patch_levels));
     }
 
-    fn xor_top_levels(&mut self, top_levels: &TopLevels) {
-        let (segment, format) = (self.get_segment(TOP_LEVEL), self.backend.word_format());
-        let mut rows = vec![0; segment.encoded_size()];
-        for leaf in self.spec.leaves() {
-            top_levels.gather_rows(leaf, &mut rows);
-            if !is_zero(&rows) {
-                segment.xor_rows(format, &rows, self.get_leaf_mut(leaf));
-            }
-        }
+    /// XORs the `patch_levels` below the top, and `top_levels`, into the slice, leaf by leaf.
+    fn xor_levels(&mut self, patch_levels: &[PatchLevel], top_levels: &TopLevels) {
+        let (format, layout, leaves) = (self.backend.word_format(), &self.layout, self.spec.leaves());
+        let entry_count: usize = patch_levels.iter().map(PatchLevel::count_entries).sum();
+        let leaf_words = self.buffer.as_chunks_mut().0.par_chunks_mut(layout.leaf_word_count);
+        let task_leaf_count = (leaves.len() * MIN_TASK_ENTRY_COUNT).div_ceil(entry_count.max(1));
+        let top = &layout.segments[TOP_LEVEL as usize];
+        leaf_words.zip(leaves).with_min_len(task_leaf_count).for_each_init(
+            || vec![0; top.encoded_size()],
+            |top_rows, (words, leaf)| {
+                for patch_level in patch_levels.iter().filter(|patch_level| patch_level.level < TOP_LEVEL) {
+                    let segment = &layout.segments[patch_level.level as usize];
+                    let first_index = leaf * segment.row_count();
+                    for (index, difference) in
+                        patch_level.select_entries(first_index..first_index + segment.row_count())
+                    {
+                        segment.xor_row(format, index - first_index, difference, words);
+                    }
+                }
+                top_levels.gather_rows(leaf, top_rows);
+                if !is_zero(top_rows) {
+                    top.xor_rows(format, top_rows, words);
+                }
+            },
+        );
     }
 }
 

@@ -40,7 +40,7 @@ impl Difference {
         self.0.iter().flat_map(|step| step.iter().map(|part| &part[..])).collect()
     }
 
-    /// Returns whether its overlay slows a pool's scan, and applying it in place would hold the scan up.
+    /// Returns whether its overlay slows a pool's scan.
     fn is_large(&self, format: &TableFormat) -> bool {
         let size: usize = self.0.iter().flat_map(|step| step.iter()).map(|part| part.len()).sum();
         let table_size: usize = format.specs.iter().map(SliceSpec::encoded_size).sum();
@@ -234,7 +234,8 @@ impl VersionSlices {
 
     /// Makes this version the base of its table, and returns the difference from the previous base.
     ///
-    /// Scans wait only while one slice takes a small difference. An error means that memory is corrupt and the table unusable.
+    /// Scans wait only while one slice is patched, by all CPUs if the difference is large.
+    /// An error means that memory is corrupt and the table unusable.
     pub fn rebase_table(&self) -> Result<Difference, TableError> {
         let (table, format, change) = (&self.table, &self.table.format, lock(&self.difference).clone());
         let versions: Vec<_> = lock(&table.versions).iter().filter_map(Weak::upgrade).collect();
@@ -246,14 +247,8 @@ impl VersionSlices {
             let mut overlays = differences.iter().map(create_overlay).collect::<Result<Vec<_>, _>>()?;
             table.verify_coded_slice(slice_index)?;
             change.with_patches(format, slice_index, |patches| {
-                // It ends up with the previous slice, which is freed after the lock is released.
-                let mut replacement =
-                    change.is_large(format).then(|| table.read_slice(slice_index).with_patches(patches).ok()).flatten();
                 let mut slice = slice.write().expect(LOCK_MESSAGE);
-                match &mut replacement {
-                    Some(replacement) => std::mem::swap(&mut *slice, replacement),
-                    None => slice.apply_patches(patches)?,
-                }
+                slice.apply_patches(patches)?;
                 for (version, overlay) in versions.iter().zip(&mut overlays) {
                     std::mem::swap(&mut *lock(&version.overlays[slice_index]), overlay);
                 }
