@@ -101,6 +101,11 @@ impl Layout {
         Self { segments, leaf_word_count: word_offset.next_multiple_of(STRIPE_WIDTH), ancestor_column }
     }
 
+    /// Returns the words of the Merkle levels between the rows and the top segment.
+    pub fn inner_node_words(&self) -> Range<usize> {
+        self.segments[1].word_offset..self.segments[TOP_LEVEL as usize].word_offset
+    }
+
     /// Returns whether a leaf is too large to stay in the L2 cache together with the next one.
     pub fn is_wide(&self) -> bool {
         self.segments[0].width >= MIN_WIDE_ROW_WIDTH

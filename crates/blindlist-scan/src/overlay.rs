@@ -8,6 +8,10 @@ use crate::packing::{WordFormat, is_zero};
 use crate::top_levels::TopLevels;
 use crate::{Backend, SliceError, SliceSpec, xor_into};
 
+/// From this many changed rows on, an overlay has all Merkle nodes below the top instead of bands of the changed ones.
+/// They take a tenth of the memory of a stripe, and a scan adds them to a leaf's own once for all keys.
+const MIN_DENSE_ROWS_PER_LEAF: usize = 32;
+
 /// For each row of a group of a [`Band`], its index in the leaf's segment.
 pub(crate) type GroupRows = [u16; GROUP_ROW_COUNT];
 
@@ -20,6 +24,8 @@ pub struct Overlay {
     spec: SliceSpec,
     row_count: usize,
     bands: Vec<Band>,
+    /// For each leaf, the words of [`Layout::inner_node_words`]. It is empty if those levels have bands instead.
+    nodes: Vec<Word>,
 }
 
 impl Overlay {
@@ -29,9 +35,17 @@ impl Overlay {
             return Err(SliceError::UnsupportedBackend(backend));
         }
         let patch_levels = parse_patches(&spec, patches)?;
-        let mut overlay = Self { backend, spec, row_count: 0, bands: Vec::new() };
+        let mut overlay = Self { backend, spec, row_count: 0, bands: Vec::new(), nodes: Vec::new() };
         let layout = Layout::new(&spec.coding());
+        let row_entry_count: usize =
+            patch_levels.iter().filter(|level| level.level == 0).map(PatchLevel::count_entries).sum();
+        if row_entry_count >= MIN_DENSE_ROWS_PER_LEAF * spec.leaves().len() {
+            overlay.nodes = pack_nodes(backend.word_format(), spec, &layout, &patch_levels);
+        }
         for segment in layout.segments {
+            if !overlay.nodes.is_empty() && (1..TOP_LEVEL).contains(&segment.level) {
+                continue;
+            }
             // A change usually affects one record of a row, so each record's columns have a band of their own.
             let starts: Vec<usize> = match segment.level {
                 0 => (0..segment.width).step_by(spec.coding().stripe().cell_size()).collect(),
@@ -75,7 +89,7 @@ impl Overlay {
         let get_size = |band: &Band| {
             size_of_val(&band.first_groups[..]) + size_of_val(&band.rows[..]) + size_of_val(&band.words[..])
         };
-        self.bands.iter().map(get_size).sum()
+        self.bands.iter().map(get_size).sum::<usize>() + size_of_val(&self.nodes[..])
     }
 
     /// Returns the number of table rows that the overlay changes.
@@ -85,6 +99,17 @@ impl Overlay {
 
     pub(crate) fn bands(&self) -> &[Band] {
         &self.bands
+    }
+
+    /// Returns whether the levels between the rows and the top have [`Self::get_nodes`] instead of bands.
+    pub(crate) fn has_dense_nodes(&self) -> bool {
+        !self.nodes.is_empty()
+    }
+
+    /// Returns the differences of the [`Layout::inner_node_words`] of `leaf`.
+    pub(crate) fn get_nodes(&self, leaf: usize) -> &[Word] {
+        let word_count = self.nodes.len() / self.spec.leaves().len();
+        &self.nodes[(leaf - self.spec.leaves().start) * word_count..][..word_count]
     }
 }
 
@@ -96,6 +121,20 @@ impl std::fmt::Debug for Overlay {
             .field("row_count", &self.row_count)
             .finish_non_exhaustive()
     }
+}
+
+/// Returns the differences of the [`Layout::inner_node_words`] of every leaf.
+fn pack_nodes(format: WordFormat, spec: SliceSpec, layout: &Layout, patch_levels: &[PatchLevel]) -> Vec<Word> {
+    let word_range = layout.inner_node_words();
+    let mut nodes = vec![Word::default(); spec.leaves().len() * word_range.len()];
+    for (leaf, words) in spec.leaves().zip(nodes.chunks_mut(word_range.len())) {
+        for patch_level in patch_levels.iter().filter(|patch_level| (1..TOP_LEVEL).contains(&patch_level.level)) {
+            let segment = layout.segments[patch_level.level as usize];
+            let segment = Segment { word_offset: segment.word_offset - word_range.start, ..segment };
+            segment.xor_entries(format, leaf, patch_level, words);
+        }
+    }
+    nodes
 }
 
 /// Calls `visit` with the index and the combined difference of each value of a segment below the top, in index order.

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use crate::layout::{GROUP_ROW_COUNT, STRIPE_WIDTH, Segment, Word};
-use crate::xor_into;
+use crate::{PatchLevel, xor_into};
 
 /// How a [`Word`] represents its 8 bytes. Both forms are linear, so words of one form can be XORed.
 #[derive(Clone, Copy)]
@@ -189,6 +189,14 @@ impl Segment {
         for (column, byte) in (first_column..).zip(value) {
             let word = words[self.get_word_index(row / GROUP_ROW_COUNT, column)];
             *byte = format.unpack_byte(row % GROUP_ROW_COUNT, u64::from_le_bytes(word));
+        }
+    }
+
+    /// XORs the entries that `patch_level`, which has the segment's level, has for `leaf` into the `words` of that leaf.
+    pub fn xor_entries(&self, format: WordFormat, leaf: usize, patch_level: &PatchLevel, words: &mut [Word]) {
+        let first_index = leaf * self.row_count();
+        for (index, difference) in patch_level.select_entries(first_index..first_index + self.row_count()) {
+            self.xor_row(format, index - first_index, difference, words);
         }
     }
 

@@ -260,13 +260,7 @@ impl Slice {
             || vec![0; top.encoded_size()],
             |top_rows, (words, leaf)| {
                 for patch_level in patch_levels.iter().filter(|patch_level| patch_level.level < TOP_LEVEL) {
-                    let segment = &layout.segments[patch_level.level as usize];
-                    let first_index = leaf * segment.row_count();
-                    for (index, difference) in
-                        patch_level.select_entries(first_index..first_index + segment.row_count())
-                    {
-                        segment.xor_row(format, index - first_index, difference, words);
-                    }
+                    layout.segments[patch_level.level as usize].xor_entries(format, leaf, patch_level, words);
                 }
                 top_levels.gather_rows(leaf, top_rows);
                 if !is_zero(top_rows) {

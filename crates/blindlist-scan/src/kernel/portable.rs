@@ -71,18 +71,22 @@ fn multiply_leaf(
     mut masks: [u64; LEAF_GROUP_COUNT],
     answer: &mut [u8],
 ) {
-    let words = slice.get_leaf(leaf);
+    let node_words = slice.layout().inner_node_words();
     for segment in &slice.layout().segments {
         let masks = &mut masks[..segment.group_count()];
-        for stripe in segment.stripes() {
-            let words = &words[segment.get_word_index(0, stripe.start)..];
-            // The constant width lets the compiler keep the sums in registers.
-            let sums = match stripe.len() {
-                STRIPE_WIDTH => multiply_stripe(words, masks, STRIPE_WIDTH),
-                width => multiply_stripe(words, masks, width),
-            };
-            for (byte, sum) in answer[segment.answer_offset..][stripe].iter_mut().zip(sums) {
-                *byte ^= fold_bytes(sum);
+        let nodes = overlay.filter(|overlay| overlay.has_dense_nodes() && node_words.contains(&segment.word_offset));
+        let node_differences = nodes.map(|overlay| (overlay.get_nodes(leaf), node_words.start));
+        for (words, first_word) in [(slice.get_leaf(leaf), 0)].into_iter().chain(node_differences) {
+            for stripe in segment.stripes() {
+                let words = &words[segment.get_word_index(0, stripe.start) - first_word..];
+                // The constant width lets the compiler keep the sums in registers.
+                let sums = match stripe.len() {
+                    STRIPE_WIDTH => multiply_stripe(words, masks, STRIPE_WIDTH),
+                    width => multiply_stripe(words, masks, width),
+                };
+                for (byte, sum) in answer[segment.answer_offset..][stripe].iter_mut().zip(sums) {
+                    *byte ^= fold_bytes(sum);
+                }
             }
         }
         for band in overlay.into_iter().flat_map(Overlay::bands).filter(|band| band.level == segment.level) {

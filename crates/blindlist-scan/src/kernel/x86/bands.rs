@@ -7,7 +7,7 @@ use std::ops::Range;
 use super::multiply::Multiplication;
 use super::prefetch::prefetch_line;
 use super::sums::Sums;
-use super::{Simd, TILE_VECTOR_COUNT};
+use super::{Simd, TILE_VECTOR_COUNT, build_array};
 use crate::layout::{GROUP_ROW_COUNT, LEAF_GROUP_COUNT, STRIPE_WIDTH, Segment, TOP_LEVEL, Word};
 use crate::overlay::Band;
 use crate::packing::WordFormat;
@@ -248,16 +248,20 @@ impl<'a, S: Simd> BandProducts<'a, S> {
                     continue;
                 }
             };
-            let (source, groups) = (get_level(band.level), band.get_rows(leaf));
+            let (source, groups) = (&get_level(band.level)[..S::SELECTION_LENGTH >> band.level], band.get_rows(leaf));
+            let bit_moves = &self.bit_moves[..GROUP_ROW_COUNT * GROUP_ROW_COUNT];
+            assert!(!source.is_empty());
             for (rows, digits) in
                 groups.iter().zip(product.append_groups(vector, groups.len()).chunks_exact_mut(S::DIGIT_COUNT))
             {
-                let mut bytes = simd.zero();
-                for (&row, bit_moves) in rows.iter().zip(self.bit_moves.as_chunks::<GROUP_ROW_COUNT>().0) {
-                    let index = usize::from(row) * S::DIGIT_COUNT / GROUP_ROW_COUNT;
-                    let bit_move = &bit_moves[usize::from(row) % GROUP_ROW_COUNT];
-                    bytes = simd.xor(bytes, simd.multiply(source[index], bit_move, index % S::DIGIT_COUNT));
-                }
+                let bits = build_array!([0 1 2 3 4 5 6 7], |target| {
+                    let row = usize::from(rows[target]);
+                    // The mask changes no index, and lets the compiler remove the bounds check.
+                    let index = (row * S::DIGIT_COUNT / GROUP_ROW_COUNT) & (source.len() - 1);
+                    simd.multiply(source[index], &bit_moves[8 * target + row % GROUP_ROW_COUNT], index % S::DIGIT_COUNT)
+                });
+                let sums = [simd.xor3(bits[0], bits[1], bits[2]), simd.xor3(bits[3], bits[4], bits[5])];
+                let bytes = simd.xor3(sums[0], sums[1], simd.xor(bits[6], bits[7]));
                 for (digit, target) in digits.iter_mut().enumerate() {
                     *target = simd.get_digit(bytes, digit);
                 }

@@ -7,9 +7,10 @@ use super::prefetch::{Prefetch, Region};
 use super::rows::multiply_leaf;
 use super::strassen::StrassenProduct;
 use super::sums::Sums;
-use super::tail::Tail;
+use super::tail::TailBuffer;
 use super::workspace::allocate_vectors;
 use super::{Simd, TILE_VECTOR_COUNT};
+use crate::Overlay;
 use crate::buffer::Buffer;
 use crate::kernel::{CHUNK_KEY_COUNT, DEFAULT_BLOCK_KEY_COUNT, Kernel, KeyBlock};
 use crate::layout::{LEAF_GROUP_COUNT, Layout, STRIPE_WIDTH, TOP_LEVEL, Word};
@@ -68,9 +69,13 @@ struct BlockScan<'a, S: Simd> {
     sums: Sums<'a, S>,
     strassen: Option<StrassenProduct<'a, S>>,
     bands: BandProducts<'a, S>,
-    /// The operands of each leaf's tail, for backends that convert them.
-    operand_buffers: Vec<Vec<S::Operand>>,
-    /// The same for one stripe of the row product.
+    /// The different tails that a leaf has for the block's keys: its own, or that with an overlay's dense nodes.
+    tail_overlays: Vec<Option<&'a Overlay>>,
+    /// For each key vector, its element of `tail_overlays`.
+    tail_indices: Vec<usize>,
+    /// `[leaf of a tile][element of tail_overlays]`.
+    tail_buffers: Vec<TailBuffer<S>>,
+    /// The operands of one stripe of the row product, for backends that convert them.
     stripe_buffer: Vec<S::Operand>,
 }
 
@@ -98,6 +103,13 @@ impl<'a, S: Simd> BlockScan<'a, S> {
             allocate_vectors::<S, _>(scratch, lengths);
         // Arbitrary padding would not cancel, because `pshufb` is not linear in indices above 15.
         selections.get_mut(vector_keys.len() * stride..).unwrap_or_default().fill(simd.zero());
+        let (mut tail_overlays, mut tail_indices) = (Vec::<Option<&Overlay>>::new(), Vec::new());
+        for overlay in vector_overlays.iter().map(|overlay| overlay.filter(|overlay| overlay.has_dense_nodes())) {
+            if tail_overlays.last().is_none_or(|last| last.map(std::ptr::from_ref) != overlay.map(std::ptr::from_ref)) {
+                tail_overlays.push(overlay);
+            }
+            tail_indices.push(tail_overlays.len() - 1);
+        }
         let key_vectors = vector_keys.iter().zip(key_storage.chunks_mut(key_length));
         Self {
             simd,
@@ -115,7 +127,9 @@ impl<'a, S: Simd> BlockScan<'a, S> {
                 None
             },
             bands: BandProducts::new(simd, band_list, band_storage),
-            operand_buffers: vec![Vec::new(); plan.tile_leaf_count],
+            tail_buffers: (0..plan.tile_leaf_count * tail_overlays.len()).map(|_| TailBuffer::new()).collect(),
+            tail_overlays,
+            tail_indices,
             stripe_buffer: Vec::new(),
         }
     }
@@ -125,16 +139,12 @@ impl<'a, S: Simd> BlockScan<'a, S> {
     fn expand_tile(&mut self, leaves: &[usize], words: &[&[Word]]) {
         let Self { simd, plan, layout, .. } = *self;
         let (first_column, stride) = (plan.column_count(), plan.tile_leaf_count * S::SELECTION_LENGTH);
-        let tail_end =
-            if layout.is_wide() { layout.segments[TOP_LEVEL as usize].word_offset } else { layout.leaf_word_count };
-        let tail_words = first_column * LEAF_GROUP_COUNT..tail_end;
-        let (mut tails, mut operand_buffers) = (Vec::new(), std::mem::take(&mut self.operand_buffers));
-        for (words, buffer) in words.iter().zip(&mut operand_buffers) {
-            tails.push(Tail {
-                layout,
-                first_column,
-                operands: simd.prepare_operands(&words[tail_words.clone()], buffer),
-            });
+        let (mut tails, mut tail_buffers) = (Vec::new(), std::mem::take(&mut self.tail_buffers));
+        let tail_count = self.tail_overlays.len();
+        for ((&leaf, &words), buffers) in leaves.iter().zip(words).zip(tail_buffers.chunks_mut(tail_count)) {
+            for (buffer, &overlay) in buffers.iter_mut().zip(&self.tail_overlays) {
+                tails.push(buffer.create_tail(simd, (layout, first_column), (leaf, words), overlay));
+            }
         }
         let pass_count = self.key_vectors.len().div_ceil(TILE_VECTOR_COUNT);
         let row_group_count = layout.segments[0].stored_width.div_ceil(STRIPE_WIDTH) * LEAF_GROUP_COUNT;
@@ -143,9 +153,11 @@ impl<'a, S: Simd> BlockScan<'a, S> {
         for pass in 0..pass_count {
             let vectors = pass * TILE_VECTOR_COUNT..self.key_vectors.len().min((pass + 1) * TILE_VECTOR_COUNT);
             let start = if plan.keeps_selections() { vectors.start * stride } else { 0 };
-            for (position, tail) in tails.iter().enumerate() {
+            for (position, tails) in tails.chunks(tail_count).enumerate() {
                 if pass == 0 && (first_column > 0 || pass_count == 1) {
-                    let address = words[position].as_ptr().wrapping_add(tail_words.start + STREAM_PREFETCH_DISTANCE);
+                    let address = words[position]
+                        .as_ptr()
+                        .wrapping_add(first_column * LEAF_GROUP_COUNT + STREAM_PREFETCH_DISTANCE);
                     prefetch = Prefetch::new_stream(address.cast());
                 } else if first_column > 0 && position == 0 {
                     // The memory that is written next: this pass's operands, or the next pass's selections.
@@ -163,23 +175,39 @@ impl<'a, S: Simd> BlockScan<'a, S> {
                     self.key_vectors[vector].expand_leaf(simd, leaves[position], selection, folded, regions);
                     self.bands.collect_selection(simd, vector, leaves[position], selection, folded);
                 }
-                let (first_folded, second_folded) = self.folded.split_at(S::SELECTION_LENGTH);
-                let first = &self.selections[start..][..S::SELECTION_LENGTH];
-                if vectors.len() == 2 {
-                    let (selections, folded) = (
-                        [first, &self.selections[start + stride..][..S::SELECTION_LENGTH]],
-                        [first_folded, second_folded],
-                    );
-                    tail.multiply(simd, selections, folded, self.sums.get_tails_mut(vectors.start), &mut prefetch);
-                } else {
-                    tail.multiply(simd, [first], [first_folded], self.sums.get_tails_mut(vectors.start), &mut prefetch);
+                let get_selection = |index: usize| &self.selections[start + index * stride..][..S::SELECTION_LENGTH];
+                let get_folded = |index: usize| &self.folded[index * S::SELECTION_LENGTH..][..S::SELECTION_LENGTH];
+                match self.tail_indices[vectors.clone()] {
+                    [first, second] if first == second => {
+                        let (selections, folded) =
+                            ([get_selection(0), get_selection(1)], [get_folded(0), get_folded(1)]);
+                        tails[first].multiply(
+                            simd,
+                            selections,
+                            folded,
+                            self.sums.get_tails_mut(vectors.start),
+                            &mut prefetch,
+                        );
+                    }
+                    ref tail_indices => {
+                        for (index, &tail_index) in tail_indices.iter().enumerate() {
+                            let sums = self.sums.get_tails_mut(vectors.start + index);
+                            tails[tail_index].multiply(
+                                simd,
+                                [get_selection(index)],
+                                [get_folded(index)],
+                                sums,
+                                &mut prefetch,
+                            );
+                        }
+                    }
                 }
             }
             if let Some(strassen) = self.strassen.as_mut().filter(|_| plan.level_count == 1) {
                 strassen.add_pair(simd, pass, self.selections, leaves.len());
             }
         }
-        self.operand_buffers = operand_buffers;
+        self.tail_buffers = tail_buffers;
     }
 
     /// Returns what the expansion of `vector` for `leaves[position]` prefetches, because the row product has evicted it

@@ -3,14 +3,50 @@
 use super::Simd;
 use super::multiply::Multiplication;
 use super::prefetch::Prefetch;
-use crate::layout::{Layout, STRIPE_WIDTH, TOP_LEVEL};
+use crate::layout::{LEAF_GROUP_COUNT, Layout, STRIPE_WIDTH, TOP_LEVEL, Word};
+use crate::{Overlay, xor_into};
+
+/// The memory of one [`Tail`].
+pub(super) struct TailBuffer<S: Simd> {
+    patched_words: Vec<Word>,
+    /// For backends that convert the words.
+    operands: Vec<S::Operand>,
+}
+
+impl<S: Simd> TailBuffer<S> {
+    pub fn new() -> Self {
+        Self { patched_words: Vec::new(), operands: Vec::new() }
+    }
+
+    /// Returns the tail of `leaf`, which has `words`, with the dense nodes of `overlay` added.
+    #[inline(always)]
+    pub fn create_tail<'a>(
+        &'a mut self,
+        simd: S,
+        (layout, first_column): (&'a Layout, usize),
+        (leaf, words): (usize, &'a [Word]),
+        overlay: Option<&Overlay>,
+    ) -> Tail<'a, S> {
+        let (start, nodes) = (first_column * LEAF_GROUP_COUNT, layout.inner_node_words());
+        let mut words = &words[start..if layout.is_wide() { nodes.end } else { layout.leaf_word_count }];
+        if let Some(overlay) = overlay {
+            words.clone_into(&mut self.patched_words);
+            xor_into(
+                self.patched_words[nodes.start - start..].as_flattened_mut(),
+                overlay.get_nodes(leaf).as_flattened(),
+            );
+            words = &self.patched_words;
+        }
+        Tail { layout, first_column, operands: simd.prepare_operands(words, &mut self.operands) }
+    }
+}
 
 /// The words of a leaf that the row product leaves out: the rows from `first_column` on, and the Merkle nodes.
 /// The top segment of wide rows is left to the band products.
 pub(super) struct Tail<'a, S: Simd> {
-    pub layout: &'a Layout,
-    pub first_column: usize,
-    pub operands: &'a [S::Operand],
+    layout: &'a Layout,
+    first_column: usize,
+    operands: &'a [S::Operand],
 }
 
 impl<S: Simd> Tail<'_, S> {
