@@ -12,7 +12,7 @@
 A script resolved each `use` through the re-exports to the defining file, and ignored edges between a module and its descendants, which is how Rust spreads one type over files.
 It found 13 cycles, where the review had 7. The largest had 11 files of `protocol` and 10 of `feed`. Each ended when a shared definition moved below its users, such as `VersionId` and `SkipReason`.
 
-There is no lint. The script has 60 lines and parses Rust with regular expressions. A new cycle appeared within the same change, so they will return.
+There is no lint. The script has 60 lines and parses Rust with regular expressions. Two new cycles appeared within an hour, and were broken too, so others will follow.
 
 ## Atomic replacement
 
@@ -32,6 +32,7 @@ The aim was less code than at 384b76a. It is missed. Lines with comments; tests 
 |---|---|---|---|---|---|
 | 384b76a | 77,001 | 39,749 | 3,989 | 23,729 | 144,468 |
 | 58e3eadb | 87,209 | 45,856 | 3,507 | 17,550 | 154,122 |
+| 19c4ea5e | 89,027 | 46,812 | 3,723 | 16,271 | 155,833 |
 
 | Search | Result |
 |---|---|
@@ -39,4 +40,4 @@ The aim was less code than at 384b76a. It is missed. Lines with comments; tests 
 | Equal runs of 26 or more names and operators in the product | Six pairs: signatures, field lists and three single lines |
 | The second generation, forwarding, key ledger, lineage, jumps, download budget and manual standby | Only what opens stored data: the ledger's file, numbers that jump, and the generation's number in names. `budget_exhausted` is a code of the C ABI that the new limits still return |
 
-The growth is features: most of it is in `server` (1,657 lines), `client` (1,536), `sources` (1,422), `protocol` (1,417) and the command line (1,093). Only removing a feature would reverse it.
+The growth up to 58e3eadb is features: most of it is in `server` (1,657 lines), `client` (1,536), `sources` (1,422), `protocol` (1,417) and the command line (1,093). Only removing a feature would reverse it.

@@ -5,8 +5,6 @@ use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
 
-use crate::packing::WordFormat;
-
 /// A scan kernel. All backends give the same answers.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
@@ -33,13 +31,6 @@ impl Backend {
             Self::Avx2 => "avx2",
             Self::Avx2Gfni => "avx2-gfni",
             Self::Avx512Gfni => "avx512-gfni",
-        }
-    }
-
-    pub(crate) fn word_format(self) -> WordFormat {
-        match self {
-            Self::Portable | Self::Avx2 => WordFormat::Plain,
-            Self::Avx2Gfni | Self::Avx512Gfni => WordFormat::BitMatrix,
         }
     }
 }

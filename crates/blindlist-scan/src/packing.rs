@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use crate::layout::{GROUP_ROW_COUNT, STRIPE_WIDTH, Segment, Word};
-use crate::{PatchLevel, xor_into};
+use crate::{Backend, PatchLevel, xor_into};
 
 /// How a [`Word`] represents its 8 bytes. Both forms are linear, so words of one form can be XORed.
 #[derive(Clone, Copy)]
@@ -16,6 +16,15 @@ pub(crate) enum WordFormat {
 
 /// The 8 rows or the 8 words of one group of a stripe.
 type Square = [u64; 8];
+
+impl Backend {
+    pub(crate) fn word_format(self) -> WordFormat {
+        match self {
+            Self::Portable | Self::Avx2 => WordFormat::Plain,
+            Self::Avx2Gfni | Self::Avx512Gfni => WordFormat::BitMatrix,
+        }
+    }
+}
 
 impl WordFormat {
     /// Returns the word in which `row` is `byte` and the other rows are zero.
