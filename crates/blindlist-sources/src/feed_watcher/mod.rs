@@ -4,7 +4,7 @@ mod commands;
 mod report;
 mod takeover;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, ErrorKind};
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -37,6 +37,8 @@ struct LocalState {
     term_start: Option<Duration>,
     /// The files that were there when the term began. For a standby those are all.
     initial_files: Option<Vec<FeedFile>>,
+    /// The names whose files have been inaccessible since then. Each may still turn out to be one of `initial_files`.
+    inaccessible_names: BTreeSet<String>,
     /// The fingerprint of the last file of each feed that is not worth parsing again, and its fault.
     rejections: BTreeMap<String, (String, String)>,
 }
@@ -172,17 +174,24 @@ impl FeedWatcher {
         if term_start.is_none() || term_start != local.term_start {
             *local = LocalState { term_start, ..LocalState::default() };
         }
+        let is_initial = |file: &FeedFile| term_start.is_none_or(|time| file.is_older_than(time));
         if local.initial_files.is_none() {
             // Before the query, which waits for the leadership.
             let listing = self.directory.list_files().map_err(create_directory_failure)?;
-            let files = listing.iter_files().map(|(_, file)| file.clone());
-            local.initial_files =
-                Some(files.filter(|file| term_start.is_none_or(|time| file.is_older_than(time))).collect());
+            local.initial_files = Some(listing.iter_files().map(|(_, file)| file.clone()).filter(is_initial).collect());
+            local
+                .inaccessible_names
+                .extend(listing.files.into_iter().filter_map(|(name, file)| file.err().map(|_| name)));
         }
         let (catalog, max_records, unix_seconds) = self
             .editor
             .query_list(|sources| Ok((sources.catalog.clone(), sources.get_max_records(), sources.unix_seconds)))?;
         let listing = self.directory.list_files().map_err(create_directory_failure)?;
+        let recovered_files = listing.iter_files().filter(|(name, _)| local.inaccessible_names.remove(*name));
+        local
+            .initial_files
+            .get_or_insert_default()
+            .extend(recovered_files.map(|(_, file)| file.clone()).filter(is_initial));
         self.directory.history.retain_names(|name| {
             name == SETTINGS_FILE_NAME
                 || listing.files.contains_key(name)

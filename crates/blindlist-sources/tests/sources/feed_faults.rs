@@ -303,6 +303,23 @@ fn successor_whose_host_has_missed_a_revert_imports_only_a_later_file() {
 }
 
 #[test]
+fn successor_ignores_an_old_copy_that_was_inaccessible_when_its_term_began() {
+    let (mut publisher, share) = (Publisher::new(), tempfile::tempdir().unwrap());
+    publisher.update_feed("feed", format_hosts("feed", 0..2));
+    fs::create_dir(share.path().join("unmounted")).unwrap();
+    fs::write(share.path().join("unmounted/feed"), format_hosts("feed", 0..3)).unwrap();
+    fs::remove_file(publisher.get_directory().join("feed")).unwrap();
+    std::os::unix::fs::symlink(share.path().join("mounted/feed"), publisher.get_directory().join("feed")).unwrap();
+    publisher.fail_over();
+    fs::rename(share.path().join("unmounted"), share.path().join("mounted")).unwrap();
+    publisher.watcher.poll_directory();
+    publisher.expect_list(format_hosts("feed", 0..2));
+    assert!(publisher.get_fault("feed").starts_with("outdated"), "{}", publisher.get_fault("feed"));
+    publisher.update_feed("feed", format_hosts("feed", 1..3));
+    publisher.expect_list(format_hosts("feed", 1..3));
+}
+
+#[test]
 fn successor_ignores_old_copies_with_new_modification_times() {
     let mut publisher = Publisher::new();
     publisher.poll_standby();
