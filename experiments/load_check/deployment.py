@@ -138,7 +138,9 @@ class Deployment:
         return [name for name in self.read_nodes() if re.search(pattern, name)]
 
     def get_zone_pattern(self, zone: str) -> str:
-        return "|".join(f"{name}$" for host in self.hosts.values() if host.get("zone") == zone for name in host["processes"])
+        return "|".join(
+            f"{name}$" for host in self.hosts.values() if host.get("zone") == zone for name in host["processes"]
+        )
 
     def format_ports(self, pattern: str) -> str:
         nodes = [node for name, node in self.read_nodes().items() if re.search(pattern, name)]
@@ -163,7 +165,9 @@ class Deployment:
         return {name: status.get("cause", "down") for name, status in statuses if not status.get("is_ready")}
 
     def list_leaders(self) -> list[str]:
-        return [name for name in self.list_names("publisher") if self.get_status(name).get("details", {}).get("is_leader")]
+        return [
+            name for name in self.list_names("publisher") if self.get_status(name).get("details", {}).get("is_leader")
+        ]
 
     def get_saved_version(self) -> int:
         return max(self.get_status(name).get("version") or 0 for name in self.list_names("store"))
@@ -171,7 +175,10 @@ class Deployment:
     def start_nodes(self, pattern: str) -> None:
         names = self.list_names(pattern)
         patched = [name for name in names if re.search("worker|b-frontend", name)]
-        for program, selected in [("blindlist", set(names).difference(patched)), (self.options.patched_program, patched)]:
+        for program, selected in [
+            ("blindlist", set(names).difference(patched)),
+            (self.options.patched_program, patched),
+        ]:
             if selected:
                 run_command(f"{self.launch_prefix} {program} cluster start --dir c --no-wait {' '.join(selected)}")
         self.set_affinities()
@@ -201,7 +208,9 @@ class Deployment:
 
     def set_cuts(self, *pairs: tuple[str, str]) -> None:
         """Drops the datagrams from the nodes of each pair's first pattern to those of its second, and no others."""
-        rules = [f"udp sport {self.format_ports(one)} udp dport {self.format_ports(other)} drop" for one, other in pairs]
+        rules = [
+            f"udp sport {self.format_ports(one)} udp dport {self.format_ports(other)} drop" for one, other in pairs
+        ]
         script = "flush chain ip check input\n" + "".join(f"add rule ip check input {rule}\n" for rule in rules)
         subprocess.run(["nft", "-f", "-"], input=script, text=True, check=True)
 
@@ -235,7 +244,10 @@ class Deployment:
             time.sleep(SAMPLE_SECONDS - time.time() % SAMPLE_SECONDS)
             self.set_affinities()
             start, text = time.time(), run_command("nft list set ip check links").stdout
-            links = {f"{one}>{other}": int(size) for one, other, size in re.findall(r"(\d+) \. (\d+) counter packets \d+ bytes (\d+)", text)}
+            links = {
+                f"{one}>{other}": int(size)
+                for one, other, size in re.findall(r"(\d+) \. (\d+) counter packets \d+ bytes (\d+)", text)
+            }
             counter_times, statuses = [start, time.time()], self.get_statuses()
             for status in filter(None, statuses.values()):
                 status["thread_seconds"] = read_thread_seconds(status["pid"])
@@ -247,7 +259,11 @@ class Deployment:
         name, port = f"agent-{self.agent_count}", FIRST_AGENT_PORT + self.agent_count
         self.agent_count += 1
         urls = [f"http://127.0.0.1:{FIRST_MIRROR_PORT + index}" for index in range(3)]
-        config = {"client_file": "c/public/client.toml", "api_socket": f"{name}.sock", "state_directory": f"state-{name}"}
+        config = {
+            "client_file": "c/public/client.toml",
+            "api_socket": f"{name}.sock",
+            "state_directory": f"state-{name}",
+        }
         config |= {"bind_address": f"127.0.0.1:{port}", "filter_source": urls[0]}
         lines = [f"{key} = {json.dumps(value)}\n" for key, value in [*config.items(), ("filter_mirrors", urls[1:])]]
         Path(f"{name}.toml").write_text("".join(lines))
@@ -280,7 +296,13 @@ class Deployment:
         with open("w/lookups.csv", "w") as file:
             offsets = itertools.accumulate(iter(lambda: generator.expovariate(min(session_count, 6000) / 60_000), None))
             for offset in itertools.takewhile(lambda offset: offset < 1000 * seconds, offsets):
-                print(int(offset), generator.randrange(session_count), model.draw_url(generator, self.record_count), sep=",", file=file)
+                print(
+                    int(offset),
+                    generator.randrange(session_count),
+                    model.draw_url(generator, self.record_count),
+                    sep=",",
+                    file=file,
+                )
         ports = f"{FIRST_AGENT_PORT}-{FIRST_AGENT_PORT + AGENT_COUNT - 1}"
         self.capture = start_process("tcpdump", f"tcpdump -i lo -U -Z root -w agents.pcap udp portrange {ports}")
         self.replay = start_process(
@@ -316,5 +338,10 @@ class Deployment:
                 lines = run_command(command, must_succeed=False).stdout.splitlines()
                 rows = [json.loads(line) for line in lines if "synthetic record" not in line]
                 with open("exports.jsonl", "a") as file:
-                    export = {"store": name, "version": version, "synthetic_count": len(lines) - len(rows), "rows": rows}
+                    export = {
+                        "store": name,
+                        "version": version,
+                        "synthetic_count": len(lines) - len(rows),
+                        "rows": rows,
+                    }
                     print(json.dumps(export), file=file)

@@ -28,7 +28,11 @@ parser.add_argument("--update-interval-ms", type=int, default=60_000)
 options, generator = parser.parse_args(), random.Random(1)
 directory, duration_ms = options.output_directory, (ROUND_COUNT + 1) * ROUND_MS
 (directory / "updates").mkdir(parents=True)
-urls = [f"{host}-{index}.test/{path}" for index in range(RECORD_COUNT) for host, path in [("one", ""), ("two", ""), ("two", "kit")]]
+urls = [
+    f"{host}-{index}.test/{path}"
+    for index in range(RECORD_COUNT)
+    for host, path in [("one", ""), ("two", ""), ("two", "kit")]
+]
 write_records(directory / "list.jsonl", urls, "first")
 for offset in range(options.update_interval_ms, duration_ms, options.update_interval_ms):
     write_records(directory / f"updates/{offset}.jsonl", [f"new-{offset}-{index}.test/" for index in range(180)], "new")
@@ -39,7 +43,9 @@ for session in range(SESSION_COUNT):
     phase_ms, kind = generator.randrange(ROUND_MS), KINDS[session % len(KINDS)]
     for offset in range(phase_ms, ROUND_COUNT * ROUND_MS, ROUND_MS):
         first, second = generator.sample(range(RECORD_COUNT), 2)
-        lookups.append((offset, session, f"https://two-{first}.test/kit" if kind == KINDS[1] else f"https://one-{first}.test/"))
+        lookups.append(
+            (offset, session, f"https://two-{first}.test/kit" if kind == KINDS[1] else f"https://one-{first}.test/")
+        )
         if kind == KINDS[2]:
             lookups.append((offset + generator.randrange(MAX_GAP_MS), session, f"https://one-{second}.test/"))
 lookups.sort()

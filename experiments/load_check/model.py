@@ -41,5 +41,10 @@ def find_matches(url: str, step: int) -> list[tuple[str, str, str]]:
 def draw_url(generator: random.Random, record_count: int) -> str:
     """Draws 90% harmless URLs. The popularity of the harmless and the stable ones follows a Zipf distribution."""
     rank = int(record_count ** generator.random()) - 1
-    urls = [f"harmless-{rank}.test/", f"listed-{rank}.example/", f"step-{rank % MAX_STEP + 1}.test/", "changing.test/kit"]
+    urls = [
+        f"harmless-{rank}.test/",
+        f"listed-{rank}.example/",
+        f"step-{rank % MAX_STEP + 1}.test/",
+        "changing.test/kit",
+    ]
     return "https://" + generator.choices(urls, [90, 5, 4, 1])[0]

@@ -30,7 +30,9 @@ def observe_phase(label: str, tick_count: float, action: Callable[[], object] = 
 def run_logged(command: str) -> bool:
     start, result = time.time(), run_command(command, must_succeed=False)
     output = (result.stdout + result.stderr)[-400:]
-    log_event("command", command=command, exit_code=result.returncode, seconds=round(time.time() - start, 1), output=output)
+    log_event(
+        "command", command=command, exit_code=result.returncode, seconds=round(time.time() - start, 1), output=output
+    )
     return result.returncode == 0
 
 
@@ -50,14 +52,18 @@ def kill_leader(pattern: str, number: signal.Signals = signal.SIGKILL) -> None:
 
 def check_new_agent() -> None:
     agent = deployment.start_agent()
-    is_protected = wait_until(lambda: deployment.check_url(agent, "https://harmless-0.test/")["status"] == "not_listed", 60)
+    is_protected = wait_until(
+        lambda: deployment.check_url(agent, "https://harmless-0.test/")["status"] == "not_listed", 60
+    )
     log_event("new_agent", seconds=is_protected)
 
 
 def lose_zone(zone: str = "zone-0") -> None:
     pattern = deployment.get_zone_pattern(zone)
     has_leader = deployment.list_leaders()[0] in deployment.list_names(pattern)
-    observe_phase(f"{zone} is dead", 6, lambda: kill_leader(pattern) if has_leader else deployment.signal_nodes(pattern))
+    observe_phase(
+        f"{zone} is dead", 6, lambda: kill_leader(pattern) if has_leader else deployment.signal_nodes(pattern)
+    )
     observe_phase(f"{zone} returns", 3, lambda: restart_nodes(pattern))
 
 
@@ -104,7 +110,9 @@ def cut_operator_link() -> None:
         """Delays the syncs of b's stores, so that the cut falls between the staging at a and the votes."""
         deployment.set_disk_stall("b-store")
         publication = start_thread(deployment.publish_step)
-        is_staged = wait_until(lambda: deployment.get_status("a-store-0")["details"]["replica"]["staged_version"], 60, 0.01)
+        is_staged = wait_until(
+            lambda: deployment.get_status("a-store-0")["details"]["replica"]["staged_version"], 60, 0.01
+        )
         deployment.set_cuts(("a-store", "b-store"), ("b-store", "a-store"))
         deployment.set_disk_stall(NO_NODE)
         log_event("cut", seconds_until_staged=is_staged)
@@ -118,7 +126,11 @@ def stall_updates() -> None:
     """Stalls the leader's disk and those of two thirds of a's workers, and cuts as many of b's from the stores."""
     workers = f"worker-[0-{2 * options.machines // 3 - 1}]$"
     deployment.set_cuts(("b-store", f"b-{workers}"))
-    observe_phase("stalled disks", LONG_TICK_COUNT + 2, lambda: deployment.set_disk_stall(f"{deployment.list_leaders()[0]}|a-{workers}"))
+    observe_phase(
+        "stalled disks",
+        LONG_TICK_COUNT + 2,
+        lambda: deployment.set_disk_stall(f"{deployment.list_leaders()[0]}|a-{workers}"),
+    )
     deployment.set_cuts()
     observe_phase("the disks return", 2, lambda: deployment.set_disk_stall(NO_NODE))
 
@@ -130,7 +142,9 @@ def lose_frontends() -> None:
         url = f"https://step-{deployment.step}.test/"
 
         def watch_agent(agent: str) -> None:
-            seconds = wait_until(lambda: deployment.check_url(agent, url).get("suspected"), LONG_TICK_COUNT * TICK_SECONDS, 5)
+            seconds = wait_until(
+                lambda: deployment.check_url(agent, url).get("suspected"), LONG_TICK_COUNT * TICK_SECONDS, 5
+            )
             log_event("suspected", agent=agent, seconds=seconds)
 
         for agent in ["agent-0", "agent-2", "agent-4", "agent-6"]:
@@ -177,13 +191,24 @@ def pause_clients() -> None:
 
 def attack_clients() -> None:
     """Runs each attack of malicious_operator.patch at operator b."""
-    for attack, tick_count in [("flip", 2), ("", 3), ("replay", 2), ("", 3), ("forge", 2), ("", 3), ("freeze", LONG_TICK_COUNT + 3), ("", 5)]:
+    for attack, tick_count in [
+        ("flip", 2),
+        ("", 3),
+        ("replay", 2),
+        ("", 3),
+        ("forge", 2),
+        ("", 3),
+        ("freeze", LONG_TICK_COUNT + 3),
+        ("", 5),
+    ]:
         Path("attack").write_text(attack)
-        observe_phase(attack or "no attack", tick_count, deployment.publish_step if attack == "freeze" else lambda: None)
+        observe_phase(
+            attack or "no attack", tick_count, deployment.publish_step if attack == "freeze" else lambda: None
+        )
 
 
 def resize_list() -> None:
-    """Doubles the capacity and changes the tick. Kills `--victim` once a store has the log line or topology of `--step`."""
+    """Doubles the capacity and changes the tick. Kills each of `--victims` in turn, once its step is reached."""
     command = f"{deployment.launch_prefix} blindlist resize --dir c --max-records {2 * options.records} --tick-ms {options.new_tick_ms}"
     has_reached_step = {
         "staged": lambda: deployment.get_status("b-store-2")["details"]["replica"]["staged_version"],
@@ -240,7 +265,9 @@ parser.add_argument("--scan-speed", type=float, default="inf", help="a patched w
 parser.add_argument("--update-seconds", type=int, default=150)
 parser.add_argument("--new-tick-ms", type=int, default=20_000)
 parser.add_argument("--victims", nargs="*", default=[], metavar="NODE:STEP", help="killed for 10 s in `resize`")
-parser.add_argument("--link-cpus", type=int, nargs="+", default=os.sched_getaffinity(0), help="for the nodes' real-time link threads")
+parser.add_argument(
+    "--link-cpus", type=int, nargs="+", default=os.sched_getaffinity(0), help="for the nodes' real-time link threads"
+)
 parser.add_argument("--set", nargs="*", default=[], metavar="FIELD=VALUE", help="changes to the planned spec")
 parser.add_argument("--seed", type=int, default=1)
 options = parser.parse_args()

@@ -58,7 +58,9 @@ def verify_answers(checks: list[dict[str, Any]]) -> None:
         if not matching or (result["status"] == "listed") != bool(actual):
             violations["P2: wrong answer"].append(check)
         steps[version] = matching or candidates
-        staleness = check["time"] - min((time for number, time in saved_times if number > version), default=check["time"])
+        staleness = check["time"] - min(
+            (time for number, time in saved_times if number > version), default=check["time"]
+        )
         max_staleness = max(max_staleness, staleness)
         if staleness > FRESHNESS_SECONDS:
             violations["P4: stale answer"].append(check)
@@ -110,7 +112,9 @@ def print_server_traffic(start: float, end: float) -> None:
     samples = [sample for sample in events["sample"] if start < sample["time"] < end]
     intervals = defaultdict[tuple[str, str], list[tuple[int, float, float]]](list)
     for first, second in itertools.pairwise(samples):
-        names = {address.split(":")[1]: name for name, addresses in second["addresses"].items() for address in addresses}
+        names = {
+            address.split(":")[1]: name for name, addresses in second["addresses"].items() for address in addresses
+        }
         times = [second["counter_times"][index] - first["counter_times"][1 - index] for index in (0, 1)]
         for link, size in first["links"].items():
             sender, receiver = (names.get(port) for port in link.split(">"))
@@ -127,16 +131,30 @@ def print_server_traffic(start: float, end: float) -> None:
         for size, shortest, longest in values:
             if not (shortest - 3 * SERVER_TICK_SECONDS) * rate <= size <= (longest + 3 * SERVER_TICK_SECONDS) * rate:
                 deviations.append(f"{sender}>{receiver} {2 * size / (rate or 1) / (shortest + longest):.2f}")
-    print(f"    server links: {len(deviations)} of {sum(map(len, intervals.values()))} intervals deviate {deviations[:4]}")
+    print(
+        f"    server links: {len(deviations)} of {sum(map(len, intervals.values()))} intervals deviate {deviations[:4]}"
+    )
     if len(samples) > 1:
         loads = {}
         for name, status in samples[-1]["statuses"].items():
             first = samples[0]["statuses"].get(name, {})
             if status and status["pid"] == first.get("pid"):
                 pairs = zip(status["thread_seconds"], first["thread_seconds"], strict=True)
-                loads[name] = [round((late - early) / (samples[-1]["time"] - samples[0]["time"]), 2) for late, early in pairs]
+                loads[name] = [
+                    round((late - early) / (samples[-1]["time"] - samples[0]["time"]), 2) for late, early in pairs
+                ]
         busiest = sorted(loads.items(), key=lambda item: -sum(item[1]))[:4]
         print(f"    CPUs: {sum(load[0] for load in loads.values()):.2f}; [running, waiting] {dict(busiest)}")
+
+
+def count_due_slots(start: float, end: float) -> float:
+    """Each row of the series covers a second. It names the sessions of every link profile but the first."""
+    due_count = 0.0
+    for row in filter(lambda row: start < start_time + row["time_ms"] / 1000 <= end, series):
+        profiles = row.get("link_profiles", {}).values()
+        due_count += (events["start"][0]["session_count"] - sum(use["clients"] for use in profiles)) / TICK_SECONDS
+        due_count += sum(1000 * use["clients"] / use["tick_ms"] for use in profiles)
+    return due_count
 
 
 def sum_slots(start: float, end: float) -> Counter[str]:
@@ -148,11 +166,12 @@ def sum_slots(start: float, end: float) -> Counter[str]:
 def print_phase(label: str, start: float, end: float, checks: list[dict[str, Any]]) -> None:
     """A slot's response leaves 2.4 s after its request, so a tick's responses are counted a deadline later."""
     print(f"== {start - start_time:.0f} s: {label}")
-    tick_starts = [start + index * TICK_SECONDS for index in range(round((end - start) / TICK_SECONDS))]
-    ticks = [sum_slots(time + DEADLINE_SECONDS, time + DEADLINE_SECONDS + TICK_SECONDS) for time in tick_starts]
-    shares = [f"{100 * tick['on_time'] / events['start'][0]['session_count']:.1f}" for tick in ticks]
+    starts = [start + DEADLINE_SECONDS + index * TICK_SECONDS for index in range(round((end - start) / TICK_SECONDS))]
+    ticks = [sum_slots(time, time + TICK_SECONDS) for time in starts]
+    due_counts = [count_due_slots(time, time + TICK_SECONDS) or 1 for time in starts]
+    shares = [f"{100 * tick['on_time'] / due_count:.1f}" for tick, due_count in zip(ticks, due_counts, strict=True)]
     missed = [tick.total() - tick["sent"] - tick["on_time"] for tick in ticks]
-    print(f"    on time, % of the sessions: {' '.join(shares)}; missed {missed}; {dict(sum(ticks, Counter()))}")
+    print(f"    on time, % of {sum(due_counts):.0f} due: {' '.join(shares)}; missed {missed}; {dict(sum(ticks, Counter()))}")
     ended = [check for check in checks if start < check["time"] <= end]
     refusals = Counter(
         f"{re.split('[-.]', check['url'][8:])[0]}:{check['result']['code']}"
@@ -161,7 +180,9 @@ def print_phase(label: str, start: float, end: float, checks: list[dict[str, Any
     )
     rows = [row for row in series if start < start_time + row["time_ms"] / 1000 <= end]
     lateness = max((row["max_link_lateness_ms"] for row in rows), default=0)
-    print(f"    {len(ended)} checks, refused {dict(refusals)}; generator lateness {lateness:.0f} ms, drops {sum(row['socket_drops'] for row in rows)}")
+    print(
+        f"    {len(ended)} checks, refused {dict(refusals)}; generator lateness {lateness:.0f} ms, drops {sum(row['socket_drops'] for row in rows)}"
+    )
     print_server_traffic(start, end)
     for event in all_events:
         if start <= event["time"] < end and event["event"] not in ("check", "sample", "phase", "started", "signal"):
