@@ -171,7 +171,9 @@ def print_phase(label: str, start: float, end: float, checks: list[dict[str, Any
     due_counts = [count_due_slots(time, time + TICK_SECONDS) or 1 for time in starts]
     shares = [f"{100 * tick['on_time'] / due_count:.1f}" for tick, due_count in zip(ticks, due_counts, strict=True)]
     missed = [tick.total() - tick["sent"] - tick["on_time"] for tick in ticks]
-    print(f"    on time, % of {sum(due_counts):.0f} due: {' '.join(shares)}; missed {missed}; {dict(sum(ticks, Counter()))}")
+    print(
+        f"    on time, % of {sum(due_counts):.0f} due: {' '.join(shares)}; missed {missed}; {dict(sum(ticks, Counter()))}"
+    )
     ended = [check for check in checks if start < check["time"] <= end]
     refusals = Counter(
         f"{re.split('[-.]', check['url'][8:])[0]}:{check['result']['code']}"
