@@ -312,5 +312,6 @@ A bug file is listed under the decision that it concerns, or under the one that 
 - [An independent check of 0.3.0](independent-check-0.3.0.md)
 - [Independent check of imports and feeds](independent-check-feeds.md)
 - [An independent check of failover and link profiles](independent-check-failover.md)
+- [An independent check under load, at the 30 s tick](independent-check-load.md)
 - [Repairs after the review of profiles, mirrors and checkers](review-repairs-0.3.0.md)
 - [Review of the tests that 0.3.0 deleted or changed](test-changes-0.3.0.md)

@@ -32,7 +32,7 @@ The machine was a Zen 5 with a load average of 25 to 360, of which the check had
 - **Builds.** *Old* is the release build of 58e3eadb, *middle* a release build of 11:37 on the same day, and *new* an optimized development build of b6e9fee6 with both patches, which do nothing unless enabled.
 
 **What failed.** Pinning workers to shared CPUs gave no stable capacity. Slowing their threads by a factor of their CPU time did not either, because the work per CPU second varied between 1,300 and 6,800 slots/s with the other load.
-That run had 89 to 99% on time after a zone's loss, and says nothing about the product. Four attempts starved before their first fault or during it, two of them through a generator at real-time priority, and were discarded.
+That run had 89 to 99% on time after a zone's loss, and says nothing about the product. Seven runs were starved of CPU time, two of them by a generator at real-time priority, and were discarded, except for two faults that preceded that.
 
 ## Results
 
@@ -58,7 +58,7 @@ That run had 89 to 99% on time after a zone's loss, and says nothing about the p
 ¹ The misses coincide with stalls of the load generator of 0.1 to 3 s, while other clusters started on its CPUs. So these runs **do not show 99.9%**; the servers' counters and the smaller runs suggest it.
 
 **P5.** Every tick of every agent had four requests of one size, busy or idle, through all faults and attacks. The exception is the documented join in a change of the link profile, with up to 44 datagrams in 30 s.
-Server links changed their size only when a machine joined or left and with the link profile, and fell short only while their sender was starved of CPU.
+Server links changed their size only when a machine joined or left and with the link profile.
 
 ## Findings
 
@@ -66,7 +66,7 @@ Server links changed their size only when a machine joined or left and with the 
 |---|---|---|---|
 | Medium | **A change of the tick misses the 99%.** With four groups, 77.5, 83.3, 79.0 and 88.2% of the due slots were on time in the four ticks of the drain. A drained client joins again and draws a new phase, and may meet full groups. The slots are never sent, so `on_time_share` stays at 100% | `run.py OUT resize --machines 3 --planned-clients 1800 --set settings.groups_per_cell=4 settings.leases_per_group=535` | Open. The move without a join, which a drained group's clients use when a machine leaves, would avoid it |
 | Low | **Requests that arrive late together are dropped without a count.** After a common delay of 120 to 330 ms at 800 slots/s, most of the delayed slots were `lost`, and no frontend counted a refusal. With 60 slots/s, ten delays of 200 ms cost none. From the code: a late request may wait for two more batches, each with a quarter of spare room, and `place_session` then leaves it in its missed batch | Seen in the generator's stalls; `run.py OUT paused-clients` has the small case | Open. It concerns load generators, and a path that delays both members of a group |
-| Low | **The second member of a group refuses up to half of its first slots** with `timeout`, after its own start or its clients', while its partner answers all. No client missed one. Probably the answer to the partner's key arrives before the session has a lease there, and the worker does not answer the same key again | `run.py OUT zone`, and the counters of the odd frontends in `events.jsonl` | Open. It may fire `SlotsRefused` |
+| Low | **The second member of a group refuses up to half of its first slots** with `timeout`, after its own start or its clients', while its partner answers all. No client saw such a refusal. Probably the answer to the partner's key arrives before the session has a lease there, and the worker does not answer the same key again | `run.py OUT zone`, and the counters of the odd frontends in `events.jsonl` | Open. It may fire `SlotsRefused` |
 | Low | `cluster add-machine` refuses a cluster with a placement. In a pool of 30 with 15 groups, the 31st machine adds no lease, and the removal of one drains a group | `init add-machine` on such a plan | As designed |
 | Low | `load --publisher-socket` does not follow a change of the leader | By reading `updater.rs` | Open |
 
