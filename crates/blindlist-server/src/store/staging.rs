@@ -146,8 +146,11 @@ impl StagingTracker {
     }
 
     /// A pool's worker holds two tables, so the next replacement drops the one before the last. Clients learn of the
-    /// last one only when the frontends list it, at most a rollout timeout after the workers can serve it.
+    /// last one only when the frontends list it, at most a rollout timeout after they have its manifest and the workers
+    /// can serve it.
     fn track_replacement(&mut self, now: Now, replica: &Replica, cells: &Cells) {
+        // The grant, the request for the manifest, the manifest, and the start and the end of the frontend's timeout.
+        const LISTING_TICK_COUNT: u32 = 5;
         let (history, saved_number) = (replica.history(), replica.get_saved_number());
         let is_saved =
             |version: VersionId| version.number <= saved_number && history.get_id(version.number) == Some(version);
@@ -155,8 +158,9 @@ impl StagingTracker {
             return;
         };
         let link_profile = replica.trust().link_profile();
-        self.old_table_deadline =
-            now.time + cells.settings.get_rollout_timeout(link_profile) + replica.get_table_follow_time(version.number);
+        let listing_time =
+            cells.settings.get_rollout_timeout(link_profile) + LISTING_TICK_COUNT * cells.settings.control_interval();
+        self.old_table_deadline = now.time + listing_time + replica.get_table_follow_time(version.number);
         let mut successors = history.iter_entries(version.number..=saved_number).map(|entry| entry.id);
         if now.time >= self.rollout_deadline
             || successors.any(|successor| cells.can_serve_successor(parent, successor, now))

@@ -115,6 +115,12 @@ fn second_table_replacement_waits_for_the_listing_of_the_first() {
     assert!(run_seed(50_720).unwrap().get_count("reseeds") >= 2);
 }
 
+/// The same, with a first table that the workers hold before its save, so that the frontends' timeout starts after the store's.
+#[test]
+fn second_table_replacement_waits_for_the_frontends_to_fetch_the_manifest_of_the_first() {
+    run_seed(50_002_695).unwrap();
+}
+
 /// A client without a session is paused, and its next retry follows after a tick and a part of the send window.
 #[test]
 fn retries_after_a_pause_keep_the_stagger_of_a_join() {
