@@ -67,6 +67,8 @@ pub(crate) struct OperatorLink {
     is_group_failing: bool,
     /// Whether the last request released the lease, so that the next goes to another group.
     has_left: bool,
+    /// Whether the client joins in the current tick, whose request may not have its header yet.
+    is_joining: bool,
     /// The header of the current request, which is the same for all members.
     header: RequestHeader,
     /// The groups in a row that were full.
@@ -105,6 +107,7 @@ impl OperatorLink {
             ticket: None,
             leave_time: None,
             has_left: false,
+            is_joining: true,
             header: RequestHeader { sequence: 0, intent: Intent::Join, ticket: None },
             full_group_count: 0,
             early_sequence: None,
@@ -227,7 +230,7 @@ impl OperatorLink {
         self.end_trial();
         let group_index = self.group_position.map(|position| self.directory.groups[position].index);
         let is_added = |group: &DirectoryGroup| self.directory.groups.iter().all(|other| other.index != group.index);
-        let is_leaving = self.header.intent == Intent::Join && directory.groups.iter().any(is_added);
+        let is_leaving = self.is_joining && directory.groups.iter().any(is_added);
         self.group_position = directory.groups.iter().position(|group| Some(group.index) == group_index && !is_leaving);
         self.directory = directory;
         if let Some(index) = group_index {
@@ -358,6 +361,7 @@ impl OperatorLink {
     ///
     /// `other_number` is the newest version that the other operator lists.
     pub fn check_members(&mut self, now: Time, intent: Intent, other_number: Option<u64>, random: &mut dyn Random) {
+        self.is_joining = intent == Intent::Join;
         self.members.iter_mut().for_each(|member| member.check_timeout(now, self.trust.link_profile()));
         let statuses = self.members.iter().filter_map(|member| member.status.as_ref());
         self.is_group_failing |=

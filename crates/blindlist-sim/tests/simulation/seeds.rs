@@ -103,6 +103,12 @@ fn restarted_frontend_lists_the_only_valid_version_without_the_rollout_timeout()
     run_seed(50_001_358).unwrap();
 }
 
+/// A further group takes the client's profile between its last request of the join and its first slots.
+#[test]
+fn client_that_has_finished_its_join_draws_no_other_group() {
+    run_seed(50_004_476).unwrap();
+}
+
 /// The stores' clocks are slow, and lose more than a step of the simulator within the freshness bound of 200 s.
 #[test]
 fn slow_clocks_of_the_stores_extend_no_validity() {
