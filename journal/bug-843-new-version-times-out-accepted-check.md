@@ -21,5 +21,3 @@ and every lookup of another caller got `queue_full`, with or without a new versi
 `largest_check_of_one_caller_leaves_the_share_of_a_second` fails with that attempt. The two tests `known_issue_843_*` try every position of the new versions, and are expected to fail.
 
 **Cost.** A later caller waits behind a check of several lookups more often, and a third caller gets `queue_full` sooner.
-
-**Closed.** [The design's entry](client-queue.md#timeouts-after-new-versions-are-a-limit-bug-843) has what became of the open part, and its present tests.

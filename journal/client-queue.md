@@ -27,8 +27,11 @@ checks that are wholly in flight finish on the old version.
 A queue that accepts everything and expires its oldest entries serves checks just as they time out. This queue refuses
 on arrival what it cannot send in half the timeout, which leaves the other half for the response and for retries.
 
-## Timeouts after new versions are a limit (bug 843)
+## Timeouts after new versions stay open (bug 843)
 
 An answer comes from one version, the version that slots name must not depend on the queue, and neither may the number of slots. So a new version repeats lookups, and no admission can foresee how many versions follow.
 Reserving for the worst case only turns the timeout into `queue_full` for checks that would nearly always have finished, as [the failed attempt](bug-843-new-version-times-out-accepted-check.md) showed.
-Either is a refusal that keeps `suspected`. The two `known_issue_843_*` tests now assert which checks time out, and that each accepted check ends with an answer or that refusal.
+
+For that reason it was first declared a limit. Then seed 40400341 timed out a check with no failed slot and only tolerated faults, which the simulator forbids. Six versions were saved in 40 s at a tick of 3 s, each of the client's
+moves repeated the queue's lookups, and the last slot that it needed left half a second too late. A longer hold of a version, or a longer timeout after a restart, might avoid that, and neither has been tried. So it stays a bug,
+with its two `known_issue_843_*` tests. The refusal keeps `suspected`.

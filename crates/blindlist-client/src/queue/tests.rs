@@ -222,10 +222,10 @@ fn largest_check_of_one_caller_leaves_the_share_of_a_second() {
     assert_eq!((fixture.take_outcomes(), fixture.queue.count_queued_lookups()), (Vec::new(), 6));
 }
 
-/// Submits `checks`, each a caller and a URL, to a queue like that of `fleet`, and returns how many accepted ones time out.
+/// Submits `checks`, each a caller and a URL, to a queue like that of `fleet`, and asserts that every accepted one is answered.
 ///
-/// A new version follows each slot in `change_indices`. Every accepted check must end with an answer or that refusal.
-fn count_timeouts(checks: &[(u64, &str)], change_indices: &[u32]) -> usize {
+/// A new version follows each slot in `change_indices`.
+fn assert_accepted_checks_finish(checks: &[(u64, &str)], change_indices: &[u32]) {
     let (mut fixture, tick) = (Fixture::new(5), TIMEOUT / 10);
     fixture.queue.slot_rate =
         SlotRate { stripe_count: 1, request_interval: tick, slots_per_request: 1, deadline: tick / 10 };
@@ -239,25 +239,24 @@ fn count_timeouts(checks: &[(u64, &str)], change_indices: &[u32]) -> usize {
         fixture.answer(&lookups);
         fixture.set_version(1 + change_indices.iter().filter(|&&index| index <= slot_index).count() as u64);
     }
-    let outcomes = fixture.take_outcomes();
-    assert_eq!(outcomes.len(), accepted_count, "change_indices={change_indices:?}");
-    let refusals = outcomes.iter().filter_map(|(_, outcome)| outcome.err());
-    refusals.inspect(|&reason| assert_eq!(reason, Refusal::Timeout)).count()
+    let answer_count = fixture.take_outcomes().iter().filter(|(_, outcome)| outcome.is_ok()).count();
+    assert_eq!(answer_count, accepted_count, "an accepted check has timed out: change_indices={change_indices:?}");
 }
 
-/// The timeout has nine slots, and the checks need seven, and up to three more after a new version.
 #[test]
-fn new_version_times_out_a_check_of_two_full_shares_only_if_the_repeated_lookups_exceed_the_slots() {
-    let checks = [(0, "a.b.test/c"), (0, "d.test"), (1, "e.test/f")];
-    let counts = Vec::from_iter((0..10).map(|change_index| count_timeouts(&checks, &[change_index])));
-    assert_eq!(counts, [0, 0, 1, 0, 0, 0, 0, 0, 0, 0]);
+#[should_panic(expected = "an accepted check has timed out")]
+fn known_issue_843_full_shares_of_two_callers_finish_despite_a_new_version() {
+    for change_index in 0..10 {
+        assert_accepted_checks_finish(&[(0, "a.b.test/c"), (0, "d.test"), (1, "e.test/f")], &[change_index]);
+    }
 }
 
-/// Five lookups of one version never fit four slots.
 #[test]
-fn check_that_new_versions_keep_restarting_is_refused_at_its_timeout() {
-    let counts = [0, 1, 2, 3].map(|index| count_timeouts(&[(0, "a.test/b/c/d/e")], &[index, index + 4, index + 8]));
-    assert_eq!(counts, [1; 4]);
+#[should_panic(expected = "an accepted check has timed out")]
+fn known_issue_843_accepted_checks_finish_despite_a_new_version_every_four_slots() {
+    for first_index in 0..4 {
+        assert_accepted_checks_finish(&[(0, "a.test/b/c/d/e")], &[first_index, first_index + 4, first_index + 8]);
+    }
 }
 
 #[test]
