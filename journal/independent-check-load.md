@@ -45,11 +45,11 @@ That run had 89 to 99% on time after a zone's loss, and says nothing about the p
 | 4 | The same, bound by the scan | The same | No server refused a slot. Old: 100, 99.9, 99.9, **98.9**, 100, 100%. New: 99.1, **99.3**, and four times 100%¹ |
 | 4 | An unsafe placement | `init` refuses it | Refused: two stores, two publishers or 11 of 30 workers in a zone, a host without a zone, and an added machine that unbalances the zones |
 | 5 | The operators' link is cut during a version | The version completes | Old: after 2.5 s, and later ones within 1.1 s. 33,139 of 33,660 slots in 11 minutes¹, and none missed in the last 15 ticks |
-| 6 | The disks of the leader and of two of a's three workers stall, and two of b's hear no store | Service continues, and the nodes name the cause | Old: 36,720 of 36,720 slots in 12 minutes. All five named it. Two of five updates took 10 and 12 s. Answers were up to 477 s behind. |
+| 6 | The disks of the leader and of two of a's three workers stall, and two of b's hear no store | Service continues, and the nodes name the cause | Old: 36,720 of 36,720 slots in 12 minutes. All five named it. Two of five updates took 10 and 12 s. Answers were up to 477 s behind. New: the same figures, and a standby took over |
 | 7 | One operator's frontends are away | New entries are `suspected` | Old: after 566 to 591 s at four agents, when their version expired. Harmless links were answered until then. All slots were on time from the third tick after the return |
 | 8 | A machine leaves with its group, and one joins with a group | 99.9% | Old, 4 machines: 27,537 of 27,540 slots while it left, and none missed while one joined. The commands took 535 s and 80 s for both operators |
-| 8 | A worker joins and one leaves, bound by the scan | 99.9% | No server refused more than two slots. Old: **86 to 100%** in each tick¹. |
-| R | From 1M to 2M records, and from 30 s to 20 s. The leader is killed while the new table is staged, and then a store and a worker | 99% | Middle: **93.8%** during the command, which failed once and was repeated. No check was refused, and no change lost. |
+| 8 | A worker joins and one leaves, bound by the scan | 99.9% | The servers refused two slots in all. In each tick, old: **86 to 100%**, and new: **93 to 100%**¹ |
+| R | From 1M to 2M records, and from 30 s to 20 s. The leader is killed while the new table is staged, and then a store and a worker | 99% | Middle: **93.8%** during the command, which failed once and was repeated. No check was refused, and no change lost. New, from 100,000 records at 40% load, with a frontend and a store killed: **84.3%** of five ticks |
 | M | Every share has a flipped bit, or is that of another slot | No wrong answer | Old: every such slot was counted as invalid |
 | M | The listed versions have forged digests for a minute | The same | Clients kept their version |
 | M | The listing is frozen, with the longest validity | No stale answer | The last answer was 595 s behind, and then every check was refused. Service returned in the fourth tick after the attack |
@@ -64,7 +64,7 @@ Server links changed their size only when a machine joined or left and with the 
 
 | Severity | Finding | Reproduction | State |
 |---|---|---|---|
-| Medium | **A change of the tick misses the 99%.** With four groups, 77.5, 83.3, 79.0 and 88.2% of the due slots were on time in the four ticks of the drain. A drained client joins again and draws a new phase, and may meet full groups. The slots are never sent, so `on_time_share` stays at 100% | `run.py OUT resize --machines 3 --planned-clients 1800 --set settings.groups_per_cell=4 settings.leases_per_group=535` | Open. The move without a join, which a drained group's clients use when a machine leaves, would avoid it |
+| Medium | **A change of the tick misses the 99%.** With four groups, 77.5, 83.3, 79.0 and 88.2% of the due slots were on time in the four ticks of the drain. A drained client joins again and draws a new phase. Free leases do not help: at 40% load the figures were 78, 82, 75 and 89%. The slots are never sent, so `on_time_share` stays at 100% | `run.py OUT resize --machines 3 --planned-clients 1800 --set settings.groups_per_cell=4 settings.leases_per_group=535` | Open. The move without a join, which a drained group's clients use when a machine leaves, would avoid it |
 | Low | **Requests that arrive late together are dropped without a count.** After a common delay of 120 to 330 ms at 800 slots/s, most of the delayed slots were `lost`, and no frontend counted a refusal. With 60 slots/s, ten delays of 200 ms cost none. From the code: a late request may wait for two more batches, each with a quarter of spare room, and `place_session` then leaves it in its missed batch | Seen in the generator's stalls; `run.py OUT paused-clients` has the small case | Open. It concerns load generators, and a path that delays both members of a group |
 | Low | **The second member of a group refuses up to half of its first slots** with `timeout`, after its own start or its clients', while its partner answers all. No client saw such a refusal. Probably the answer to the partner's key arrives before the session has a lease there, and the worker does not answer the same key again | `run.py OUT zone`, and the counters of the odd frontends in `events.jsonl` | Open. It may fire `SlotsRefused` |
 | Low | `cluster add-machine` refuses a cluster with a placement. In a pool of 30 with 15 groups, the 31st machine adds no lease, and the removal of one drains a group | `init add-machine` on such a plan | As designed |
