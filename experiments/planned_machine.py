@@ -119,7 +119,10 @@ def main() -> None:
     load, start_time = start_load(options), time.monotonic()
     samples_per_tick = TICK_SECONDS // SAMPLE_SECONDS
     wait_for_samples(load, 1)
-    print(f"ready after {time.monotonic() - start_time:.0f} s; the generator has {read_resident_mb(load.pid)} MB", flush=True)
+    print(
+        f"ready after {time.monotonic() - start_time:.0f} s; the generator has {read_resident_mb(load.pid)} MB",
+        flush=True,
+    )
     end_indices = itertools.count(1 + samples_per_tick, samples_per_tick)
     measure_tick("steady", load, names, next(end_indices))
     for restart_count in options.restart_counts:

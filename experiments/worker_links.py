@@ -54,7 +54,9 @@ def main() -> None:
         f"--window-seconds {options.window_seconds} --store-directory c/data/a-store-2"
     ).split()
     with subprocess.Popen(
-        [*command, *(f"c/nodes/a-frontend-{index}/config.toml" for index in frontend_indices)], stdout=subprocess.PIPE, text=True
+        [*command, *(f"c/nodes/a-frontend-{index}/config.toml" for index in frontend_indices)],
+        stdout=subprocess.PIPE,
+        text=True,
     ) as driver:
         time.sleep(WARM_UP_SECONDS)
         start_seconds = read_cpu_seconds(pid)

@@ -3,9 +3,9 @@
 **Problem.** Four stripes make the scan three times as fast, so a planned machine has 45,000 to 60,000 slots/s, and each slot passes two frontends.
 At `384b76a` a frontend saturated near 40,000 slots/s, and a worker's link thread near 120,000 without segmentation offload (Zen 5). The targets were 80,000 and 250,000.
 
-**Result. Neither target was shown.** The link thread's time per slot fell by half in both roles, and a frontend's whole CPU time by a quarter, or a third with huge pages.
-The best frontend run had 99.7% on time at 60,000 slots/s on a Zen 3, where `384b76a` has 99.6% at 39,000 in its best. At 80,000 it was saturated.
-No worker run above 60,000 slots/s passed: [those runs](#saturation) overloaded the whole machine.
+**Result.** On a Zen 3, a frontend serves 80,000 slots/s and a worker's links carry 250,000, in [three runs each](#second-measurement). The worker's peers were a benchmark, not frontends.
+The link thread's time per slot fell by half in both roles, and a frontend's whole CPU time by a quarter, or a third with huge pages.
+The [first attempt](#saturation) showed neither target, because the load generator overloaded the whole machine.
 
 ## Method
 
@@ -88,9 +88,71 @@ about 290,000 slots/s, and a frontend's 11 µs to 86,000; **neither is measured*
 - **Reusing a worker's key and answer buffers** gained nothing: 8.34 µs without and 8.31 with, although the allocator had 6% of the profile. It was removed.
 - **Equal smaller parts** of a share do not fill datagrams: four thirds of a share with their headers exceed 1,472 bytes by one.
 - **Wrong guess:** that costs at 20,000 slots/s would fall at higher rates, as wake-ups are shared. They rose, with the load on the rest of the machine.
-- **An overloaded frontend collapses.** A step above the limit has under 1% on time, in both builds. Leases keep a planned frontend below that.
+- **An overloaded frontend collapsed.** A step above the limit had under 1% on time, in both builds. See [overload](#overload).
 
-Next for the frontend: seal responses on the send threads, about 1.4 µs by the profile, and receive on another thread, up to 2.9.
+## Second measurement
+
+Zen 3 with 32 vCPUs, huge pages, `link_depth.patch`, the [cheaper generator](load-generator.md#two-visits-per-tick) for both builds, alternately, three runs each.
+All four frontends have the load, in steps of one run. The new build sheds load, and still had the deferred sealing that was then removed.
+
+| Slots/s | On time, `58e3eadb` | New | Link thread, `58e3eadb` | New |
+|---|---|---|---|---|
+| 60,000 | 100, 100, 100% | 100, 100, 100% | 58, 59, 54% | 58, 57, 52% |
+| 80,000 | 0.3, 0.5, 2.0% | 99.97, 100, 100% | 95% | 74, 71, 65% |
+| 100,000 | 3.4, 0.5, 1.0% | 63.6, 86.0, 88.4% | 95% | 92, 91, 91% |
+
+**Sealing responses on the send threads failed** (`experiments/deferred_sealing.patch`). By itself, at 80,000 slots/s from the start and with 100% on time in all six runs:
+
+| Sealing | µs per slot | Link thread | Send threads |
+|---|---|---|---|
+| On the link thread: **chosen** | 14.1, 14.4, 14.1 | 71, 72, 71% | 42, 43, 41% |
+| On the send threads | 16.4, 15.1, 16.1 | 71, 65, 70% | 60, 56, 59% |
+
+The profile promised 1.4 µs of the link thread, which gained 0.3. Presumably the cache lines that another core has read cost the rest. So `58e3eadb` probably had the
+speed for 80,000 too, and never recovered from the handshakes of the step. A receive thread was not built: the target is met, and it would also move every byte between cores.
+The receive buffers no longer share their cache sets; that was not measured by itself.
+
+**A worker's links.** `experiments/worker_links.py` replaces 24 frontends by the example `drive_worker`, which uses the real link code and checks every answer at both members.
+At 250,000 slots/s without offload, all six runs had 100% on time. `58e3eadb` took 9.2, 9.2 and 9.0 µs per slot with the link thread at 84 to 86%, and the new build 8.9, 8.5 and 8.4 at 81 to 85%.
+So the earlier failure lay outside the worker's links, and their limit is near 290,000. No higher rate was run.
+
+## Overload
+
+Above the limit, the public socket's queue grows to seconds, and a request may wait for only 250 ms. So the frontend works on requests that are all too late.
+
+| Option | Verdict |
+|---|---|
+| Skip responses | Rejected on paper: the traffic would change, and each missing response causes a handshake, which costs ten slots |
+| A short socket buffer | Rejected on paper: it overflows during the batch, and a client's phase within the batch interval is fixed, so the same clients would always lose |
+| Drop in the frontend, before decryption | Rejected on paper: it still pays for the receive and the session's lookup |
+| A socket filter that drops at random, controlled by the queue's delay | **Chosen.** A drop costs the link thread nothing, every request has the same chance, and neither the filter nor the controller sees any content |
+
+The first loss is redundancy: a member answers the slots that reached only its partner. With 100,000 slots/s at all four frontends, 64,000 to 88,000 stayed on time, against at most 3,400.
+The shares of single sessions were not measured. The workers' socket has priority, since its rate does not fall with the drops.
+Responses and the links to workers are constant, and by the profile take over 40% of the link thread, so shedding cannot cover more than about twice the capacity.
+While a frontend sheds, its queue of new handshakes waits.
+
+## One planned machine
+
+`experiments/planned_machine.py`, Zen 3, **one run**: 2.7 million sessions and 90,000 requests/s in four frontends of 675,000 (the plan has five of 615,000), at the 30 s tick and an MTU of 1,500.
+The 1.35 million clients are real, and no answer was wrong. Each frontend has links to 8 workers, where the plan has 26.
+
+| Tick | On time | Missed | vCPUs | Busiest link thread | Resident MB |
+|---|---|---|---|---|---|
+| Steady | 1,349,881 | 0 | 1.40 | 25% | 2,844 |
+| 1 after one member of each group is killed and started | 1,340,375 | 0 | 2.12 | 37% | 2,566 |
+| 2 | 1,358,757 | 0 | 1.60 | 34% | 3,551 |
+| 3 | 1,350,988 | 0 | 1.49 | 27% | 3,559 |
+| 1 after all four are | 12,141 | 108,118 | 2.34 | 37% | 1,752 |
+| 2 | 1,105,767 | 1,355,582 | 2.73 | 51% | 3,418 |
+| 3 | 1,327,968 | 137,527 | 1.68 | 31% | 3,799 |
+
+The steady state takes 15.6 µs per request and 1.1 KB per session. After the first restart no slot was missed, and all but 105 clients had every link again within three ticks.
+The plan never puts both members of a group on one machine. Without both, a client lost 1.2 slots on average, and 9% still lacked a link after three ticks.
+The vCPUs omit handshake threads that ended within a tick. Memory stays a quarter to a third higher after a restart, presumably from the pending handshakes.
+
+A first attempt with 2.7 million clients and 26 workers per operator failed: the generator had started only 1.85 million after 352 s, and added 2,500 per second. The host withheld 227 s of CPU time.
+Its cause was not isolated.
 
 ## Memory
 
@@ -109,4 +171,5 @@ towards the limit of the link thread, which is conservative.
 |---|---|
 | `lost_datagram_of_a_worker_costs_no_slot_or_one_if_a_member_is_down` | Now `..._or_its_two_if_...`, with a bound of two slots per lost datagram, since one holds parts of two shares. With both members it still requires none |
 | Planted bug `different-keys-mix` | The same mutation at the keys' new hash |
+| `PeriodicNode` and `Recorder` of the multiplexer's test | They implement `Session` and return a real buffer. The assertions are the same |
 | `TestNode` of the driver tests | Every second tick uses `submit_datagrams` |

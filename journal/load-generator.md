@@ -89,6 +89,19 @@ calls other than wake-ups were too small to try; what remains is mostly cache mi
 which share cores with the generator, they started in 68 s and took 1.9, and no slot was late or refused. Lateness was at most 55 ms in the steady state, 213 ms in a
 reconnection, and once 347 ms during a start, which skips ticks. A session reports `sent` at its next event, usually the response, so that count lags by 2.4 s. A backlog of received datagrams now counts as lateness, because it would otherwise show only as late slots of the servers.
 
+## Two visits per tick
+
+The profile of `58e3eadb` on a Zen 5 had 15% in BLAKE3 for version tags, 9% in passes over all sessions' statuses, and most of the rest in first reads of a session, which a tick visited nine times.
+
+- A session now seals its four requests in one visit, and the multiplexer sends each at its own time.
+- While only dummies are in flight, its responses wait for each other, for at most 400 ms, and are delivered with their arrival times. So no check waits, and slots are on time as before.
+- The link thread copies the status at each visit to an array, which the other threads read in order.
+- A listing remembers the version that its tag has matched. This is the cache that gained nothing above; it was not measured by itself again.
+
+Pools of at most 256 sessions handle each event at once. Together, on a Zen 3 at 10,000 slots/s and a 3 s tick, alternately: 146, 132 and 147 µs per slot before, and 85, 86 and 76 after.
+The changes were not varied singly. With more link threads or a busier machine a slot takes 90 to 127 µs, and with 1.35 million sessions at the 30 s tick 100, with 16 KB per session.
+The kernel now has 28% of the profile, and no function over 4%. Huge pages again gained nothing: 116 µs without and 120 with, once each on a busy Zen 5.
+
 ## Refusing a replay that cannot start
 
 `replay --profile reference` on 2 vCPUs waited for its timeout. The scan check of `cluster up` would not have caught it:
