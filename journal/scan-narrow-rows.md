@@ -94,3 +94,73 @@ times the leaf to the L2 cache.
 
 **Wrong guess.** Every loop ran at about 4 instructions per cycle, which suggested a limit on instructions. Embedded
 broadcasts remove up to a sixth of them and gained nothing, so a load seems to cost the same whether it is fused or not.
+
+## Four stripes
+
+**Problem.** A stripe's rows have 288 bytes. On an idle Zen 5 with all 32 vCPUs, `bench scan` of `58e3eadb` gave 32,878, 31,742 and 31,534 slots/s with four stripes, against 12,426, 12,223 and 12,796
+for `384b76a`: **2.65, 2.60 and 2.46 times**, where 2.6 is required, 3.2 the aim, and 3.05 the ideal at the byte rate of whole records. That is about 1.2 TB/s for each vCPU, and 30 machines need 1.3.
+
+**Result.** Stripes are about 1.09 times as fast (the product of the gains below), and whole records 1.05 times. **The aim is missed, and all 32 vCPUs were not measured again.**
+`bench scan --records 16000000 --threads 8 --batch 6144 --row-ranges 2 --changes 0`, alternately, on 8 vCPUs of a Zen 5 whose other 24 were compiling. Every answer was verified.
+
+| | Slots/s | Times `384b76a` |
+|---|---|---|
+| `384b76a`, whole records | 3,956; 4,322; 4,214 | |
+| `58e3eadb`, four stripes | 11,157; 9,606; 10,812 | 2.82; 2.22; 2.57 |
+| Now | 11,306; 12,737; 12,551 | **2.86; 2.95; 2.98** |
+
+**Method.** A loaded worker scans one slice of 1,024 leaves of each stripe in a step, with one block of 1,536 keys for each. Variants ran that shape on random slices in separate processes, in random order,
+and their answers were compared. A ratio is the interquartile mean of 20 to 60 rounds. Repeated series differ by up to 2%, so the smaller gains are uncertain. No two of the 8 vCPUs shared a core's GFNI units,
+so **two scan threads on one core, as on a full machine, are unmeasured.**
+
+### Roofline
+
+Cycles for 64 keys and one leaf. GFNI, AES and shuffles each issue two per cycle, and a 64-byte store takes one. The 8 vCPUs issued 46.9 G GFNI instructions/s, and `58e3eadb` took 28,600 cycles.
+
+| Work | Instructions | At the issue rate | Samples before | With the operands and prefetches below |
+|---|---|---|---|---|
+| Rows, with one Strassen level | 32,256 GFNI | 16,128 | 66% | 67.5% |
+| Table operands, additions to the sums | 336 + 126 stores | Overlapped | 6% | 6.7% |
+| Merkle levels 1 to 5 | 3,968 GFNI | 1,984 | 10.4% | 10.6% |
+| Expansion, transposition, folding | 1,440 AES, 512 shuffles | 976 | 7.0% | 7.0% |
+| Selection operands | 224 stores | 224 | 3.7% | 2.6% |
+| Upper Merkle levels, setup and merging | 304 GFNI | 152 | 4.8% | 3.5% |
+| Total | | 19,460 | 68% of the roofline | About 74% |
+
+Memory is no limit: a thread reads 1.5 GB/s of the table. The row loop runs at the rate that it has alone beside the same busy siblings. By GFNI instructions, one level gives at most 2.86 times
+whole records and two levels 3.22, so **the aim needs the second level at no cost.**
+
+### Kept
+
+| Change | Own effect |
+|---|---|
+| **One job for the slices of all stripes.** Two threads set up and merge each block instead of all eight | 1.04. With a quarter of the leaves for each thread, as on 32 threads: 1.085 |
+| One level forms a pair's selection operands right after its expansion, so the selections of all keys (393 KB) are never stored | 1.01 to 1.02 |
+| The Merkle product prefetches those operands; the expansion prefetches only the tree levels that the next keys need | 1.01; 1.006 |
+| Bands prefetch their next sums and selections | 1.03 in one series |
+| Bands without rows in a tile are skipped | With 150 changed rows in a slice, an overlay costs 1% instead of 4 to 6% |
+| The table is prefetched 8 lines ahead instead of 2 | 1.005 to 1.015. **Whole records: 1.045 to 1.06** |
+| The five lines above together | 1.01 to 1.03; whole records 1.03; `avx2` 1.01, and 0.99 on whole records |
+| Every other panel takes the key tiles in reverse, and so starts with selections that are still in the L2 cache | 1.02; whole records 1.00 |
+
+`avx2` was measured on Zen 5 only.
+
+### Failed
+
+| Attempt | Effect |
+|---|---|
+| Selections in another basis, with the three remaining sums formed in the row loop (`experiments/in_loop_selection_sums.patch`, on `16171ab5`) | 0.99; with two levels 1.00; whole records 0.98 |
+| Two levels, with the changes above | 0.96 to 0.99 of one. The selection operands take 7% and the table's 5% |
+| No selection sums, no table sums and cached selections (wrong answers, as an upper bound) | 1.10; with two levels 1.12 |
+| No copies of the three selections that are operands as they stand (an upper bound) | 1.00 |
+| Embedded broadcasts for the odd groups, and one sum in memory instead of two | 0.98 |
+| Runs of 32 groups between the table operands | 0.985 to 1.01 |
+| Prefetching the first panel in one burst; 128 groups in a band's product; joining a block only for 24 leaves | 1.00 each |
+| Blocks of 768 keys; 1,152; one block for 1,600 or 2,048 keys | 0.96 to 1.01; 0.985; 0.99 |
+
+A stripe with 1,024 keys runs at 0.97 of a full block, one with 512 at 0.89, and one with 448 at 0.83.
+
+**Wrong guesses.** The profile gave the selection sums 4%, but forming them in the row loop cost as much: beside a busy sibling, every instruction counts. Joining a block was taken to cost two leaves, and costs nearer ten.
+The table's prefetch distance had been tuned to 2, and is better at 8 on a host whose memory is busy.
+
+**Tests.** `check_runs` in `tests/scan.rs` now also gives each run after the first a slice of its own. It and `every_version_stays_exact_while_another_thread_rebases_its_table` use the new form of `KeyRun`. None was deleted.
