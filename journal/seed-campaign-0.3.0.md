@@ -1,14 +1,25 @@
 # The seed campaign of 0.3.0
 
-The release was to pass 20,000 new seeds.
+The release was to pass 20,000 new seeds. **That was not reached: 2,811 ran,** on several commits, and one of them still fails. The campaign had six vCPUs at the lowest priority, beside builds and tests.
+
+| Code | Seeds | Selection | Failed |
+|---|---|---|---|
+| 58e3eadb | 1,520 | Consecutive, in six ranges from 40,000,000 | 0 |
+| Two states between that and c91008cb | 200 | The same ranges, continued | 0 |
+| The first of those | 98 | From 50,000,000: a change of the profile, with an intercepting operator or the schedule `SingleWorker` | 2 |
+| c91008cb | 720 | Consecutive | 1 |
+| c91008cb | 173 | From 50,002,000: a change of the profile, with the schedule `Malicious` or `SingleWorker` | 2 |
+| With every repair below | 100 | Consecutive | 0 |
+
+No seed with both a malicious operator and a change of the profile failed.
 
 ## The cost of a seed
 
-A seed took 2.7 CPU seconds on busy vCPUs of a Zen 5, in profile `checked` and in `dev` alike. A profile of 36 seeds is flat: the scan 15%, Ed25519 10%, AES-GCM 7%, memory copies 6%, BLAKE3 6%,
+A seed took 2.7 CPU seconds on busy vCPUs of a Zen 5, and up to 3.8 on saturated ones. A profile of 36 seeds is flat: the scan 15%, Ed25519 10%, AES-GCM 7%, memory copies 6%, BLAKE3 6%,
 the kernel 6%, B-trees 5%, allocation 5%, and the simulator's own code 3%.
 
 Every node of a simulation verifies the same signatures. The load generator already had a cache of valid ones inside `Trust`. It now belongs to the process, and the simulator enables it too. No check is weaker,
-since the key, the message and the signature are all in an entry. The other costs are the work under test.
+since the key, the message and the signature are all in an entry. Ten seeds took 24.4, 29.4 and 30.7 CPU seconds without it, and 21.9, 23.2 and 23.2 with it, in six concurrent runs of `dev` builds that also differ in other changes. The other costs are the work under test.
 
 ## Failures
 
