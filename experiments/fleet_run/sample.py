@@ -41,6 +41,7 @@ def read_process_counters(process: dict[str, Any]) -> dict[str, float]:
     memory = Path(f"/proc/{status['pid']}/status").read_text()
     counters[f"gauge_{role}_megabytes"] = int(re.findall(r"VmRSS:\s+(\d+)", memory)[0]) * 1024 // 10**6
     counters["gauge_ready"] = int(status["is_ready"])
+    counters[f"gauge_{role}_version"] = status["version"] or 0
     counters.update({name: status["traffic"][name] for name in ["socket_drops", "send_errors"]})
     if role == "worker":
         counters.update({f"keys_{name}": count for name, count in details["keys"].items()})
@@ -49,6 +50,8 @@ def read_process_counters(process: dict[str, Any]) -> dict[str, float]:
         counters.update({f"slots_{name}": details["counters"][name] for name in ["answered", "refused"]})
         counters.update(keys_repeated=details.get("repeated_key_count", 0), gauge_leases=details["lease_count"])
         counters.update(gauge_excluded=len(details["excluded_workers"]))
+    elif role == "publisher":
+        counters["gauge_leader"] = int(details["is_leader"])
     return counters
 
 
