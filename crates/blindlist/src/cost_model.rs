@@ -16,6 +16,8 @@ pub struct LayoutCosts {
     link_slot_size: f64,
     /// The row bytes that a CPU scans in a second, relative to whole records. It converts `--scan-rate` to the other layout.
     pub relative_scan_rate: f64,
+    /// The share of its scan rate that a worker keeps while clients use several versions. journal/planned-topology.md has the run.
+    mixed_version_efficiency: f64,
 }
 
 const WHOLE_RECORD_COSTS: LayoutCosts = LayoutCosts {
@@ -23,6 +25,7 @@ const WHOLE_RECORD_COSTS: LayoutCosts = LayoutCosts {
     link_seconds_per_slot: 1.28e-6,
     link_slot_size: 640.0,
     relative_scan_rate: 1.0,
+    mixed_version_efficiency: 1.0,
 };
 
 const STRIPED_COSTS: LayoutCosts = LayoutCosts {
@@ -30,6 +33,7 @@ const STRIPED_COSTS: LayoutCosts = LayoutCosts {
     link_seconds_per_slot: 1.28e-6,
     link_slot_size: 640.0,
     relative_scan_rate: 0.8,
+    mixed_version_efficiency: 0.87,
 };
 
 /// Returns the costs of the layout of `generation`.
@@ -84,12 +88,12 @@ impl CellLoad {
         let DeploymentSpec { generation, settings, .. } = spec;
         let slots_per_second = get_cell_slot_rate(&spec.create_link_profile(), settings);
         let link_cpus = get_link_cpus(spec)?;
-        let member_count = f64::from(generation.frontends_per_client);
+        let (costs, member_count) = (get_layout_costs(generation), f64::from(generation.frontends_per_client));
+        let scan_rate = scan_rate * costs.mixed_version_efficiency;
         Ok(Self {
             slots_per_second,
             scan_cpus: slots_per_second * get_scanned_bytes(generation, settings)? / scan_rate,
-            frontend_cpus: slots_per_second * member_count * get_layout_costs(generation).frontend_seconds_per_slot
-                + link_cpus,
+            frontend_cpus: slots_per_second * member_count * costs.frontend_seconds_per_slot + link_cpus,
             worker_link_cpus: link_cpus,
         })
     }
