@@ -73,3 +73,22 @@ not. An agent-only binary was not tried.
 200,000 URLs of 12 expressions each through `Checker::submit_check`, seven runs: p50 7.6 to 11.3 µs, p99 11 to 52 µs. The
 worst p99.9 was 8 ms of wall time on the saturated machine; the others were under 0.3 ms. 38 URLs matched the prefilter by
 chance, against 34 expected. A check waits while a delta is applied: about 60 ms for 10,000 changes.
+
+## One client against its targets
+
+A real agent and an embedded client against mock frontends, with the located prefilter of 16M records and updates of 300 to 300,000 additions
+(`measure_client agent 16000000 5000 BINARY`, an example of `blindlist-client`). Rows marked * are from a real `fleet` cluster of 1,000 records with
+a 30 s tick. All are from optimized development builds on 32 vCPUs of an AMD EPYC with a load average of up to 100.
+
+| Figure | Result | Target |
+|---|---|---|
+| [Static downloads](../docs/prefilter.md#downloads) | 52 MB at the first start, and then deltas | deltas only |
+| CPU | 0.04% of a core with a 5 s tick; 0.1 s for 10,000 additions and 0.3 to 0.4 s for 300,000 | under 0.1% |
+| Private memory | 2.6 to 4.9 MB, with a peak of 7.8 MB. With the code, 18 to 21 MB are resident; the snapshot is in the page cache | under 15 MB |
+| From a restart without a network to `suspected` | 82 to 108 ms, with the files in the page cache and 170,000 toggled members | 200 ms |
+| Check of an unlisted URL of 12 expressions, also during updates | Median 55 to 67 µs. p99.9 0.8 to 1.6 ms | p99.9 of 0.26 ms: **missed** at this load average |
+| Idle wake-ups, with a 30 s tick | 20 a minute | under 30 |
+| After a change of address* | `not_listed` and `suspected` without interruption; a record after 3.5 to 3.7 s, of which the 3 s deadline takes most | a record within 4 s |
+
+Against the saturated pool of the [capacity runs](pool-capacity.md), with 16M records, a real agent reported `suspected` 41 to 67 ms after a restart without a network, and refused the check after 2.8 s.
+It had at most 4.0 MB of private memory, and woke 21 and 24 times a minute.

@@ -1,7 +1,7 @@
 # Loss and failing machines under 180,000 sessions
 
 The question was whether [located slots with two frontends](located-slots.md) and the [worker pool](worker-pool.md) keep their computed figures on
-separate machines. [docs/scaling.md](../docs/scaling.md#loss-and-failing-machines) has the summary, and
+separate machines. [The last section](#summary-of-release-020) has the summary, and
 [experiments/fault_run](../experiments/fault_run/README.md) the method. The checker was a model that had not written the code.
 
 The three runs of a version were three deployments side by side, not alternating. Both versions used the same 69 virtual machines, all Zen 4.
@@ -88,3 +88,14 @@ No slot of either run was invalid. The pool's run was stopped during its fourth 
 - `cluster.toml` lists a frontend's public address first, so the cut-off rule of the rehearsal matched nothing.
 - The first plan used `load` for all sessions. The `load` of `da2446a` reports neither adoption nor waits by phase, and a history gives both.
 - A client counts a lost slot 30 s after sending it, and `da2446a` after 5 s. Without that shift, each phase inherits the losses of the one before.
+
+## Summary of release 0.2.0
+
+| Release 0.2.0, 16M records, Zen 4; three runs ([method](../experiments/fault_run/README.md)) | |
+|---|---|
+| Slots on time with 3% loss; with 5%; with outages of 100 ms for 3% of the time | 99.8%; 99.4%; 98.5 to 99.3% |
+| Without loss, worst 30 s: a killed machine or a cut-off frontend; a rolling restart | 100%; 99.989% |
+| Wait for one record through these faults, p99 and p99.9 | 32.4 s and 45 to 48 s |
+| The same with the 1% of checks that match two records, and so need two ticks | 39 to 46 s and 64 to 87 s |
+| Harmless links that are `suspected` | 1 in 400,000 |
+| Slots on time at a round trip of 900 ms, since a response leaves 2.4 s after its batch | 0%; over 94% are verified late |

@@ -104,3 +104,25 @@ Ten machines per operator, without loss. The rates summed to 44,749 and 44,892 a
 
 No answer of 10.2 million checks was wrong. These machines were about 15% faster than those of the comparison with release 0.1.0, so the rates
 give no new ratio. The three runs of the cell between them measured nothing, because the `load` of 0.1.0 rejects `--sample-interval-ms`.
+
+## Summary for whole records
+
+Zen 5 machines of 8 vCPUs. A rate counts if 99.9% of the slots are on time for 120 s that include a new version.
+
+On ten machines per operator the pool held 37,600 and 38,500 slots/s, or **28,200 and 28,900 browsers per core**. That is 84 and 87% of the machines' summed
+`bench scan` rates. A third run had only 99.3% on time at 39,000. The test network's tunnel and its host take about an eighth of each machine.
+
+The following figures are from a kernel that was 6% slower. With it, the pool held 1.83 times as much as the erasure-coded cell of release 0.1.0 on the same
+machines, in two runs of three. The other runs were made once, with 0.1% loss on client links. Those in the table had `worker_lane_bytes = 40000`.
+
+| vCPUs per operator | Sessions | Slots/s | Per vCPU | Of the summed `bench scan` |
+|---|---|---|---|---|
+| 76: nine machines, and one with half their speed | 1.05M | 35,000 | 461 | 85% |
+| 256 | 3.39M | 112,500 | 439 | 81% |
+| 512, in two pools | 6.78M | 226,000 | 441 | 82% |
+
+At the two larger sizes the next step, 5% higher, failed through late and lost responses while the load generators lagged; the workers kept up.
+
+- Given the measured scan rates, `plan` predicts a saturation 3 to 10% above the rates of the pools with equal machines.
+- At 1.6 times the capacity, clients verified 92% of the capacity.
+- A worker with a flipped bit was left out after 2.2 s. It reloaded its table by itself, and served again after 172 s.
