@@ -76,7 +76,7 @@ between those, and 3,900 for whole records is that divided by the ratio of the s
 In both runs, most misses fall into the ten seconds after the first update is held. All sessions then move to it at once, so the keys have an overlay while the table thread, which is then a quarter of this worker,
 probably makes the copy. On eight vCPUs that thread is 6%, but it works four times as long.
 
-### Changes
+### Cheaper overlays and patches
 
 For one slice of 1,024 leaves of a stripe and 150,000 changed rows, which is about what 300,000 changes give at 16M records. Conversions are on one thread.
 

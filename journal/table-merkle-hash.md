@@ -53,7 +53,7 @@ operations per cycle need 17 cycles for each, or 3 CPU seconds in all. A quarter
 |---|---|
 | `batch_hash.rs` runs BLAKE3's compression on 16 inputs with different keys. The compiler vectorizes it, and `multiversion` selects AVX-512 or AVX2. Clients still verify with the library | All compressions of rows, nodes and candidate rows: 13 CPU seconds instead of 68 |
 | A worker imports and decodes up to 1.5 GB of slices in parallel. It verifies them again only after patch files, and instead requires one manifest in all slice files | With the first line, from the import's start until the version is held: 11.7 s instead of 19.7 |
-| [Faster conversions](large-updates.md#changes-1) | 21 to 25 s in all, against 28.7 s in one run without them |
+| [Faster conversions](large-updates.md#cheaper-overlays-and-patches) | 21 to 25 s in all, against 28.7 s in one run without them |
 
 `cluster up --profile fleet --max-records 4000000 --details full` with one publisher and one worker for each operator, on 8 vCPUs of a Zen 5 beside other work, with the files in memory. Old and new ran alternately.
 
