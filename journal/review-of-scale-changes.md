@@ -35,7 +35,7 @@ These come from reading, and have no test.
 | `client_leaves_a_group_that_a_new_directory_omits` | Correct. It still proves that no request renews the lease, which now lasts one timeout longer by design |
 | `known_issue_842_*`, `new_links_that_lack_the_clients_version_…` | The same assertions and one more. The added partition only preserves the state under test |
 | `known_issue_412_*` | Replaced by a bound. A third party still gets one request in 16 ticks, and every request if the client's file names it |
-| `known_issue_207_*`, `314`, `410`, `843`; `many_listed_urls_get_no_matches`, `new_links_abandon_prefilter_version`, `response_size_after_restart` | **The behaviour that they showed is unchanged.** They now assert it as a limit, and can fail. The three scenarios passed in five runs of five |
+| `known_issue_207_*`, `314`, `410`; `many_listed_urls_get_no_matches`, `new_links_abandon_prefilter_version`, `response_size_after_restart` | **The behaviour that they showed is unchanged.** They now assert it as a limit, and can fail. The three scenarios passed in five runs of five |
 | The simulator's privacy checker, the scan's `check_runs`, the checkers' exemptions | As strict or stricter |
 | `one_of_three_publishers_keeps_leading_…` | Equivalent |
 
