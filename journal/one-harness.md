@@ -42,9 +42,10 @@ No scenario, variant, assertion or limit was removed. Every script moved, with i
 
 ### Runs
 
-268 of the scenarios' 322 jobs gave their expected result with the new package, as did `history_check.py disks`. The others were only checked by the linters and by reading their diff.
-Nine runs failed while real-time threads saturated the CPUs. Five of those passed later, with fewer clusters at once. `zone_loss`, `machine_joins_and_leaves`, one variant of `resize_under_load` and one of
-`versions_continue_after_fault` need CPUs of their own: they reached their verdict, with late slots and no wrong answer.
+301 of the scenarios' 322 jobs gave their expected result with the new package, as did `history_check.py disks`. The others were only checked by the linters and by reading their diff.
+Nine runs failed while real-time threads saturated the CPUs. Seven of those passed later, with fewer clusters at once. `machine_joins_and_leaves` and one variant of `resize_under_load`, which need CPUs of their own,
+were not repeated: they reached their verdict with no wrong answer, but their load generators were up to 49 s late.
+Each of the 1,272 Rust tests is in exactly one job. The new script caught the 41 planted bugs that it was given; the other 12 use `every_seed_keeps_every_promise`, and two of those were caught in an earlier run with two threads.
 
 ## The time of CI
 
@@ -69,7 +70,7 @@ The exclusive jobs leave a third of the machine idle after the build. The rest i
 | A whole run sets `CARGO_INCREMENTAL=0`. | Not modelled. One simulator test took 11.6 instead of 12.7 s of user time, in three noisy runs. |
 | The host check of `checks/portability` compiles AWS-LC without optimization. The scenarios' savings are above. | Not measured |
 
-Together the model gives about 1,115 s. `.ci/durations.tsv` is from before these changes, so `.ci/run --record` after the next whole run will shrink the reservations further.
+Together the model gives about 1,120 s. `.ci/durations.tsv` is from before these changes, so `.ci/run --record` after the next whole run will shrink the reservations further.
 
 | Not done | Modelled gain | Reason |
 |---|---|---|
