@@ -12,7 +12,7 @@ CHECKS_PER_SESSION_SECOND = 0.01
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, epilog="Further options go to both `load` processes.")
     parser.add_argument("--binary", required=True)
-    parser.add_argument("--output", type=Path, required=True, help="the directory for records, series, logs and process IDs")
+    parser.add_argument("--output", type=Path, required=True, help="for records, series, logs and process IDs")
     parser.add_argument("--index", type=int, required=True, help="of this machine, from 0")
     parser.add_argument("--machines", type=int, required=True, help="the client machines; a multiple of --group-count")
     parser.add_argument("--group-count", type=int, required=True, help="the frontend groups of an operator")
