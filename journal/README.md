@@ -283,6 +283,7 @@ A bug file is listed under the decision that it concerns, or under the one that 
 - [Design errors and the tests that exclude them](design-errors.md)
 - [Overlapping the steps of CI](ci-phases.md)
 - [One queue for CI](ci-queue.md)
+- [One scenario harness, and the time of CI](one-harness.md)
 - [Review of the structure, and a second reading of the dependencies](structure-review.md)
 - [Crate boundaries, cycles and the size of the code](crate-boundaries.md)
 - [A manual of half the size, and its caveats as test cases](manual.md)
