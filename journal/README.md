@@ -299,6 +299,7 @@ A bug file is listed under the decision that it concerns, or under the one that 
 - [Ten million sessions](ten-million.md)
 - [What the fixes after a0def54 cost on the lookup path](cost-of-fixes.md)
 - [Where the time goes](time-breakdown.md)
+- [The planned topology](planned-topology.md)
 
 ## Independent checks
 
@@ -315,4 +316,5 @@ A bug file is listed under the decision that it concerns, or under the one that 
 - [An independent check of failover and link profiles](independent-check-failover.md)
 - [An independent check under load, at the 30 s tick](independent-check-load.md)
 - [Repairs after the review of profiles, mirrors and checkers](review-repairs-0.3.0.md)
+- [A review of the changes for the planned topology](review-of-scale-changes.md)
 - [Review of the tests that 0.3.0 deleted or changed](test-changes-0.3.0.md)
