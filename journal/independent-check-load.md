@@ -38,24 +38,24 @@ That run had 89 to 99% on time after a zone's loss, and says nothing about the p
 
 | | Fault | Required | Measured |
 |---|---|---|---|
-| 1 | The leader is killed with its web server, or paused | A version within 30 s, with the same state and no old feed | 6.6 to 6.9 s in all eight takeovers (old and new). No export has the old feed or lacks the allowlist. A new agent answered after 0.7 and 0.9 s. The old leader followed, and `publish --dir` found the new one |
+| 1 | The leader is killed with its web server, or paused | A version within 30 s, with the same state and no old feed | 6.6 to 6.9 s in all nine takeovers (old and new). No export has the old feed or lacks the allowlist. A new agent answered after 0.7 and 0.9 s. The old leader followed, and `publish --dir` found the new one |
 | 2 | One store is dead, and another restarts | Versions and lookups continue | Old: all updates saved, and 33,623 of 33,660 slots in 11 minutes¹ |
 | 3 | Both frontends of one of four groups die | Served from the third tick, nobody locked out, the same traffic | Old: 66%, 69%, and then 99.9 to 100%, with no slot missed from the third tick. The other groups took up to 1.33 times their leases. 50 checks that needed a slot were refused in two ticks |
 | 4 | A zone of all three parties dies, with the leader | 99.9% from the second tick | Old: 10,800 of 10,800 in six ticks, and no miss at its return. With 6 machines and 6,000 sessions, one slot of 36,000 was missed |
-| 4 | The same, bound by the scan | The same | No server refused a slot. Old: 100, 99.9, 99.9, **98.9**, 100, 100%. New: 99.1, **99.3**, and four times 100%¹ |
+| 4 | The same, bound by the scan | The same | New, with no other cluster running: 143,997 of 144,000 in six ticks, and no miss at the return. Two earlier runs had a worst later tick of **98.9%** (old) and **99.3%** (new)¹, although no server refused a slot |
 | 4 | An unsafe placement | `init` refuses it | Refused: two stores, two publishers or 11 of 30 workers in a zone, a host without a zone, and an added machine that unbalances the zones |
 | 5 | The operators' link is cut during a version | The version completes | Old: after 2.5 s, and later ones within 1.1 s. 33,139 of 33,660 slots in 11 minutes¹, and none missed in the last 15 ticks |
 | 6 | The disks of the leader and of two of a's three workers stall, and two of b's hear no store | Service continues, and the nodes name the cause | Old: 36,720 of 36,720 slots in 12 minutes. All five named it. Two of five updates took 10 and 12 s. Answers were up to 477 s behind. New: the same figures, and a standby took over |
 | 7 | One operator's frontends are away | New entries are `suspected` | Old: after 566 to 591 s at four agents, when their version expired. Harmless links were answered until then. All slots were on time from the third tick after the return |
 | 8 | A machine leaves with its group, and one joins with a group | 99.9% | Old, 4 machines: 27,537 of 27,540 slots while it left, and none missed while one joined. The commands took 535 s and 80 s for both operators |
-| 8 | A worker joins and one leaves, bound by the scan | 99.9% | The servers refused two slots in all. In each tick, old: **86 to 100%**, and new: **93 to 100%**¹ |
+| 8 | A worker joins and one leaves, bound by the scan | 99.9% | New, with no other cluster running: 71,999 of 72,000 while one joined. In an earlier run, 100% of the due slots after one left. The two earlier runs had worst ticks of **86%** (old) and **93%** (new)¹, in which the servers refused two slots in all |
 | R | From 1M to 2M records, and from 30 s to 20 s. The leader is killed while the new table is staged, and then a store and a worker | 99% | Middle: **93.8%** during the command, which failed once and was repeated. No check was refused, and no change lost. New, from 100,000 records at 40% load, with a frontend and a store killed: **84.3%** of five ticks |
 | M | Every share has a flipped bit, or is that of another slot | No wrong answer | Old: every such slot was counted as invalid |
 | M | The listed versions have forged digests for a minute | The same | Clients kept their version |
 | M | The listing is frozen, with the longest validity | No stale answer | The last answer was 595 s behind, and then every check was refused. Service returned in the fourth tick after the attack |
 | P3 | All of operator a restarts with old disks, and then all of b with empty ones | No loss | New: ready after 7 s and 46 s, all slots on time from the third tick, and every version exported |
 
-¹ The misses coincide with stalls of the load generator of 0.1 to 3 s, while other clusters started on its CPUs. So these runs **do not show 99.9%**; the servers' counters and the smaller runs suggest it.
+¹ The misses coincide with stalls of the load generator of 0.1 to 3 s, while other clusters started on its CPUs. Rows 4 and 8 were repeated alone for that reason. Row 5 was not, so its run **does not show 99.9%** throughout.
 
 **P5.** Every tick of every agent had four requests of one size, busy or idle, through all faults and attacks. The exception is the documented join in a change of the link profile, with up to 44 datagrams in 30 s.
 Server links changed their size only when a machine joined or left and with the link profile.
