@@ -40,5 +40,5 @@ A comparison with the module documentation showed that most of those sentences w
 | The fields of the publisher's requests and results | `publisher_api.rs` |
 | Single runs, and figures of earlier releases | [performance-runs](performance-runs.md), [declared-files-and-entry-text](declared-files-and-entry-text.md#times-of-publishing) and [scan-streams](scan-streams.md#whole-machines) |
 
-The runbook's commands, which are half of operations.md, did not change, since the tests run them. The changelog's table of conditions became one procedure and a list of incompatible changes.
+The runbook's commands, which are two fifths of operations.md, did not change, since the tests run them. The changelog's table of conditions became one procedure and a list of incompatible changes.
 The index of the journal had listed 408 bug files by number. It now lists them by decision, and two thirds belong to nine mechanisms that no longer exist.
