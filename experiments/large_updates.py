@@ -57,6 +57,8 @@ class Experiment:
         self.nodes: dict[str, Json] = {}
         self.roles_by_pid: dict[int, str] = {}
         self.loads: list[subprocess.Popen[str]] = []
+        self.filter_directory = directory / "filters"
+        self.worker_binaries: dict[str, str] = {}
 
     def count_clients(self, slot_rate: float) -> int:
         return int(slot_rate * self.options.tick_seconds / self.options.slots)
@@ -69,7 +71,7 @@ class Experiment:
         )
         return float(json.loads(output)["slots_per_second"] / 2)
 
-    def start_cluster(self, slot_rate: float) -> None:
+    def start_cluster(self, slot_rate: float, *extra_arguments: str) -> None:
         options, start, client_count = self.options, time.monotonic(), self.count_clients(slot_rate)
         command = (
             f"cluster generate --dir {self.directory} --profile fleet --no-agent --max-records {options.records} "
@@ -79,7 +81,7 @@ class Experiment:
             f"--pool-workers {options.workers} --worker-threads {self.thread_count} "
             "--set generation.freshness_ms=600000 --set generation.publish_interval_ms=300000 --set publisher_count=1"
         )
-        run_program(options.binary, *command.split())
+        run_program(options.binary, *command.split(), *extra_arguments)
         processes = tomllib.loads((self.directory / "cluster.toml").read_text())["processes"]
         self.nodes = {node["name"]: node for node in processes}
         workers = [name for name in self.nodes if "worker" in name]
@@ -87,7 +89,8 @@ class Experiment:
         starts += [(options.worker_cpus[index :: len(workers)], [name]) for index, name in enumerate(workers)]
         for cpus, names in starts:
             arguments = ("cluster", "start", "--dir", self.directory, "--no-wait", *names)
-            subprocess.run(pin_command(cpus, options.binary, *arguments), check=True, capture_output=True)
+            binary = self.worker_binaries.get(names[0], options.binary)
+            subprocess.run(pin_command(cpus, binary, *arguments), check=True, capture_output=True)
         while not all(fetch_status(node)["is_ready"] for node in self.nodes.values()):
             time.sleep(1)
         status = json.loads(run_program(options.binary, "cluster", "status", "--dir", self.directory, "--json"))
@@ -99,7 +102,7 @@ class Experiment:
         series = self.directory / f"series-{len(self.loads)}.jsonl"
         series.unlink(missing_ok=True)
         command = (
-            f"load --client-config {self.directory}/public/client.toml --filter-source {self.directory}/filters "
+            f"load --client-config {self.directory}/public/client.toml --filter-source {self.filter_directory} "
             f"--records {self.record_count} --details full --clients {self.count_clients(slot_rate)} "
             "--admission-rate 8000 --rate 200 --listed-share 0.01 --updated-share 0 --link-threads 2 --submit-threads 1 "
             f"--ready-share 0.98 --duration-ms 3600000 --sample-interval-ms 1000 --series {series} --seed {len(self.loads)}"

@@ -38,3 +38,65 @@ Half of the small overlay is the top segment, which is dense because every chang
 
 **A trap.** Reading a slice back sees one copy of each upper node, but scans read all. A check against the Merkle root
 alone would miss a flipped bit in the others, so `has_consistent_copies` compares them.
+
+## The cost of a second version in use
+
+**Problem.** On 60 machines with four stripes, a worker's mean `speed` fell from 5,700 to between 4,650 and 5,200 keys/s
+at about the first update, and did not recover. `bench scan --changes 750` seemed to show a much smaller cost.
+
+**Result.** The loss is real and belongs to the scan. Each version in use pads its keys to vectors of 64 in every
+stripe, and its overlay has a cost for each leaf even with one key. Below the capacity a stripe's batch has only a few hundred
+keys, so 0.7% of the sessions on another version cost up to 19%. With full batches a second version costs 8 to 10%.
+**It is not fixed:** the one attempt raised no capacity. `bench scan` hides the padding, since its runs are whole vectors.
+
+**The fleet's samples.** The fall began at 145 to 150 s, before the first update and before new sessions joined. That is
+one tick after the first sessions received a renewal with the same content, and so when their first keys used it. From
+then on the five sampled load generators nearly always had two or three versions, often with under 1% on the second.
+The backlog rose from 110 to 270 ms while the load rose by 8%, and the scan threads kept their 6.3 vCPUs.
+
+**The kernel** (`experiments/compare_scans/version_mix.rs`). One thread on Zen 5 scans one slice of a stripe of 16M
+records. The overlays are synthetic, for 750 additions. Times are relative to one version, in 32 to 128 rounds, and vary by
+up to 5% on the busy host. The second figure is with the patch below.
+
+| Keys of the stripe | 256 | 512 | 1,024 | 1,472 |
+|---|---|---|---|---|
+| One version | 1, 1.03 | 1, 0.95 | 1, 1.00 | 1, 0.99 |
+| All on an overlay | 1.08, 1.07 | 0.99, 1.01 | 1.03, 1.03 | 1.04, 1.04 |
+| 0.7% on a version without an overlay | 1.13, 1.05 | 1.04, 1.01 | 1.04, 1.00 | 1.06, 1.02 |
+| 0.7% on an overlay | 1.19, 1.10 | 1.07, 1.02 | 1.05, 1.02 | 1.10, 1.00 |
+| 99.3% on an overlay | 1.19, 1.09 | 1.10, 1.03 | 1.08, 1.03 | 1.09, 1.04 |
+| 40% on an overlay | 1.10, 1.07 | 1.07, 1.04 | 1.06, 1.03 | 1.08, 1.06 |
+| 39.3% and 0.7% on two overlays | 1.31, 1.18 | 1.18, 1.07 | 1.11, 1.05 | 1.12, 1.08 |
+
+**The attempt** (`experiments/version_lanes.patch`) gives each 128-bit lane its own AES keys and masks the overlays by
+lane, so that a version is padded to 16 keys. The scan's and the worker's tests and the simulator's pool tests pass with it.
+
+**Real processes** (`experiments/version_mix.py`): 8M records, 1,000 additions, two threads for each worker. One
+operator's worker had the patch, in run 2 the other's. The second figure is again with the patch. Other work loaded the host,
+so only the two figures of a cell share their conditions. In run 1 not even those do, as the workers kept their CPUs.
+
+| Sessions | Figure | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|---|
+| One version, 4,200 to 4,400 keys/s | `speed` | 6,362, 5,393 | 3,817, 3,710 (overloaded) | 5,297, 5,207 |
+| 0.7% on a second one | `speed` | 5,854, 5,457 | 4,468, 4,656 | 4,604, 4,907 |
+| Overload, one version | Keys/s | 6,592, 5,436 | 5,646, 5,536 | 5,313, 5,208 |
+| Overload, 0.4% on a second one | Keys/s | 5,764, 5,268 | 4,658, 4,797 | 4,931, 4,862 |
+| Overload, 39% on a second one | Keys/s | 5,623, 6,269 | 4,680, 4,500 | 4,877, 5,005 |
+
+In runs 2 and 3 the patch gains 4 to 7% below the capacity, nothing in overload (-4 to 3%), and loses 2% with one
+version. So it is not applied.
+
+**Wrong guesses.**
+
+- That padding explains the loss at the capacity. The patch removes three quarters of it, and gains only in the kernel's benchmark.
+- That the estimate of the speed is at fault. In overload it is within 5% of the evaluated keys, which fall too.
+- That the base matters: one that most keys do not use adds at most 3 points.
+  The other suspects do not fit either. Probes use the versions of the clients' keys. Workers still had
+  88% of their memory in huge pages after the update. The fleet's speed did not fall further with later updates.
+
+**Not measured,** and no profile was taken:
+
+- `Batch::has_room` lets the most urgent key start a vector beyond a stripe's 1,536 keys, which splits the stripe into two
+  blocks. That may be why the patch gains nothing in overload.
+- The patch's round keys take 22 cache lines for each vector instead of 6, and are not prefetched. That may be its 2%.
+- An overlay's band of ancestors stores 8 equal rows for every leaf, 2.8 KB, which each block of keys reads.

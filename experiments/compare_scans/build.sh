@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Links several versions of crates/blindlist-scan/src into OUTPUT_DIRECTORY/target/release/compare (see main.rs).
 #
-# experiments/compare_scans/build.sh OUTPUT_DIRECTORY NAME=SOURCE_DIRECTORY...
+# [PROGRAM=version_mix] experiments/compare_scans/build.sh OUTPUT_DIRECTORY NAME=SOURCE_DIRECTORY...
 set -euo pipefail
 root=$(realpath "$(dirname "$0")/../..")
 output_directory=$(realpath -m "$1")
@@ -14,7 +14,7 @@ cp -n "$root/Cargo.lock" "$output_directory"
     echo '[workspace]'
     sed -n "/^\[workspace\./,\$ { s|path = \"|&$root/|; p }" "$root/Cargo.toml"
     printf '%s\n' '[package]' 'name = "compare"' 'edition = "2024"' \
-        '[[bin]]' 'name = "compare"' "path = '$root/experiments/compare_scans/main.rs'" \
+        '[[bin]]' 'name = "compare"' "path = '$root/experiments/compare_scans/${PROGRAM:-main}.rs'" \
         '[dependencies]' 'rand_chacha.workspace = true' "$table" "$dpf"
 } > "$output_directory/Cargo.toml"
 for version in "$@"; do
