@@ -231,6 +231,7 @@ ATTACK_ALERTS = {
     "ListOtherManifests": "OperatorsDisagree",
     "HideKeyStatements": "OperatorsDisagree",
     "AnnounceFalseKeyStatements": "OperatorsDisagree",
+    "ListFalseProfiles": "OperatorsDisagree",
     "ForgeManifest": "OperatorsDisagree",
     "AcknowledgeFutureRequest": "OperatorsDisagree",
 }
