@@ -54,7 +54,7 @@ fn main() -> Result<()> {
         if let Some(name) = std::fs::read_to_string(&arguments.attack_file).ok().filter(|name| !name.is_empty()) {
             let attack = Attack::ALL
                 .into_iter()
-                .chain([Attack::HideKeyStatements, Attack::AnnounceFalseKeyStatements])
+                .chain([Attack::HideKeyStatements, Attack::AnnounceFalseKeyStatements, Attack::ListFalseProfiles])
                 .find(|attack| format!("{attack:?}") == name.trim());
             start_attack(attack.with_context(|| format!("{name:?} is not the name of an attack"))?);
         }
