@@ -8,7 +8,7 @@ to all of them, and the move of a third of the keys within one tick exist only a
 since [earlier runs](ten-million.md) saturated a client machine's network near 220,000 sessions. It runs once, after a rehearsal of the same scripts with local processes.
 
 **Answer.** The pool keeps its workers' speed: 99.95% of the sent slots were on time at 88% of what the slower operator's workers reported. But that speed was 10 to 16% lower
-from the first small update on, which `plan` did not know. The pool held **3.8 million sessions where 7 million are required**, on Zen 4 machines with about half the scan rate that the target assumes.
+once clients used several versions, which `plan` did not know. The pool held **3.8 million sessions where 7 million are required**, on Zen 4 machines with about half the scan rate that the target assumes.
 The loss of a zone cost 0.1% until a host withheld CPU time from a further machine. None of 42.5 million answers was wrong or stale, and no harmless link was refused.
 
 ## Method
@@ -67,7 +67,7 @@ Without the zone, b's twenty workers reported 105,000 slots/s for a load of 97,3
 
 ## Findings
 
-1. **A small update lowers the workers' speed for good.** [scan-overlays](scan-overlays.md) follows it up. `plan` predicted a saturation of 157,000 slots/s, 15 to 24% above the last two steps around the limit.
+1. **Several versions in use lower the workers' speed.** [scan-overlays](scan-overlays.md) has the causes, and a change that gained nothing at the limit. `plan` predicted a saturation of 157,000 slots/s, 15 to 24% above the last two steps around the limit.
    It now counts 87% of the scan rate with stripes, and gives 138,000, and 2.55M sessions for three zones. That is a fit to this run, and no prediction; [one Zen 3 machine](time-breakdown.md) did not show the loss.
 2. **These versions took 160 to 200 s to reach 99% of the clients,** and two without changes 47 and 127 s. A delta with 750 changes is near the lanes' limit of six ticks, so versions every 150 s kept two or three in use.
    The target of 125 s is for 300 additions alone, which did not run here.

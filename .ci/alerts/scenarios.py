@@ -231,7 +231,6 @@ ATTACK_ALERTS = {
     "ListOtherManifests": "OperatorsDisagree",
     "HideKeyStatements": "OperatorsDisagree",
     "AnnounceFalseKeyStatements": "OperatorsDisagree",
-    "ListFalseProfiles": "OperatorsDisagree",
     "ForgeManifest": "OperatorsDisagree",
     "AcknowledgeFutureRequest": "OperatorsDisagree",
 }
@@ -281,6 +280,8 @@ SCENARIOS = {
     "RevokedKey-reloaded": Scenario(partial(change_keys, [REVOCATION], [STORE, WORKER]), Alert("KeyInvalid", WORKER)),
     "ExpiredKey": Scenario(partial(shorten_delegation, 10), Alert("KeyInvalid", WORKER)),
     "ExpiringKey": Scenario(partial(shorten_delegation, 20 * 86400), Alert("DelegationExpiring")),
+    # A client ignores listed link profiles that the publisher has not signed.
+    "ListFalseProfiles": Scenario(partial(start_attack, "ListFalseProfiles"), None, 12, "b-", replace_frontends),
     "MirrorDown": Scenario(remove_mirror, Alert("DownloadFailed", "agent"), 20, prepare=use_mirror),
 } | {
     name: Scenario(partial(start_attack, name), Alert(alert, "agent"), 20, "b-", replace_frontends)
