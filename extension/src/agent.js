@@ -37,6 +37,8 @@ class Connection {
   #nextId = 0;
   /** @type {number | undefined} Set while a heartbeat is unanswered: the checks with a lower ID precede it. */
   #heartbeatId;
+  /** The highest ID of an event. The agent reads in order, so it has started every check with a lower one. */
+  #maxEventId = -1;
   /** @type {Verdict | undefined} Set from the relay's `silence` until the agent's next event. */
   #silenceRefusal;
   /** Set by the agent's first message. */
@@ -94,7 +96,7 @@ class Connection {
 
   /** @param {Check} check */
   submitCheck(check) {
-    if (this.#silenceRefusal && !this.isForNavigations) return this.#finishCheck(check, this.#silenceRefusal);
+    if (this.#silenceRefusal && !check.onUpdate) return this.#finishCheck(check, this.#silenceRefusal);
     const [id, caller] = [this.#nextId++, this.#callers.get(check.caller) ?? { sentCount: 0, deferred: [] }];
     caller.sentCount++;
     this.#callers.set(check.caller, caller);
@@ -124,29 +126,32 @@ class Connection {
     if (this.#checks.size === 0) return void (this.#heartbeatTimer = void clearInterval(this.#heartbeatTimer));
     if (this.#heartbeatId !== undefined) return;
     this.#heartbeatId = this.#nextId;
+    // A status can be unsolicited. The refusal of this invalid URL has an ID, so it advances `#maxEventId`.
+    if (this.#status.protection.state !== "protected") this.#postMessage({ id: this.#nextId++, url: "" });
     this.requestStatus();
   }
 
-  /** The agent reads in order, so it has started every check that precedes an answered heartbeat. @param {AgentStatus} status */
+  /** Counts a heartbeat for each check that precedes it and that the agent has started. @param {AgentStatus} status */
   #handleStatus(status) {
-    const [{ protection }, heartbeatId] = [status, this.#heartbeatId ?? 0];
+    const [{ protection }, endId] = [status, Math.min(this.#heartbeatId ?? 0, this.#maxEventId)];
     this.#heartbeatId = undefined;
     this.#reportStatus((this.#status = status));
     if (protection.state === "protected") return;
     for (const [id, check] of this.#checks) {
-      if (id >= heartbeatId || check.verdict || ++check.heartbeatCount <= MAX_OUTAGE_HEARTBEATS) continue;
+      if (id >= endId || check.verdict || ++check.heartbeatCount <= MAX_OUTAGE_HEARTBEATS) continue;
       check.resolve({ ...createRefusal("timeout", protection.cause), protection });
     }
   }
 
-  /** Navigations stay held, and continue if the agent resumes. @param {string} cause */
+  /** A check with `onUpdate` stays pending, and continues if the agent resumes. @param {string} cause */
   #handleSilence(cause) {
     const refusal = (this.#silenceRefusal = createRefusal("agent_timeout", cause));
-    if (!this.isForNavigations) return this.#refuseChecks(refusal);
     this.#reportStatus(UNAVAILABLE_STATUS);
-    for (const { verdict, onUpdate } of this.#listChecks()) {
+    for (const check of this.#listChecks()) {
+      const { verdict, onUpdate } = check;
       if (verdict?.status === "listed") continue;
-      onUpdate({ ...refusal, isPending: true, suspected: Boolean(verdict), threat_type: verdict?.threat_type });
+      if (!onUpdate) this.#finishCheck(check, refusal);
+      else onUpdate({ ...refusal, isPending: true, suspected: Boolean(verdict), threat_type: verdict?.threat_type });
     }
   }
 
@@ -161,6 +166,7 @@ class Connection {
     this.#silenceRefusal = undefined;
     if (event.event === "hello") return void (this.#lookupTimeMs = event.lookup_time_ms);
     if (event.event === "status") return this.#handleStatus(event);
+    this.#maxEventId = Math.max(this.#maxEventId, event.id);
     const check = this.#checks.get(event.id);
     if (!check) return;
     if (event.event === "result") return this.#handleResult(event.id, check, event);
@@ -173,7 +179,7 @@ class Connection {
       const lookup = { endTimeMs: Date.now() + this.#lookupTimeMs, durationMs: this.#lookupTimeMs };
       check.verdict = { status: "suspected", threat_type, lookup, isPending: true };
     }
-    check.onUpdate(check.verdict);
+    check.onUpdate?.(check.verdict);
   }
 
   /** A check that overflows its caller's queue share waits for another one's result. @param {number} id @param {Check} check @param {Verdict} result */
@@ -193,7 +199,7 @@ class Connection {
   /** @param {Check} check @param {Verdict} result */
   #finishCheck({ verdict, resolve, onUpdate }, result) {
     // A verified decision is final, and the result only adds its detail.
-    if (verdict?.status === "listed") return void (result.status === "listed" && onUpdate(result));
+    if (verdict?.status === "listed") return void (result.status === "listed" && onUpdate?.(result));
     const suspected = Boolean(verdict ?? result.suspected);
     resolve({ threat_type: verdict?.threat_type, ...result, suspected, protection: this.#status.protection });
   }
@@ -205,12 +211,7 @@ class Connection {
     [this.#batch, this.#lookupTimeMs] = [[], NaN];
     this.#port = this.#heartbeatId = this.#silenceRefusal = undefined;
     this.#reportStatus((this.#status = UNAVAILABLE_STATUS));
-    this.#refuseChecks(createRefusal(code, cause));
-  }
-
-  /** @param {Verdict} refusal */
-  #refuseChecks(refusal) {
-    this.#listChecks().forEach((check) => this.#finishCheck(check, refusal));
+    this.#listChecks().forEach((check) => this.#finishCheck(check, createRefusal(code, cause)));
     this.#checks.clear();
     this.#callers.clear();
   }
@@ -236,7 +237,7 @@ export function connectAgent() {
  * @param {number} [tabId] That of the held request, for `cancelChecks`.
  * @returns {Promise<Verdict>}
  */
-export function checkUrl(url, { name, isNavigation }, onUpdate = () => {}, tabId = undefined) {
+export function checkUrl(url, { name, isNavigation }, onUpdate = undefined, tabId = undefined) {
   // A URL that is cut here still exceeds the limit.
   url = url.replace(/^ws/, "http").slice(0, MAX_URL_LENGTH + 1);
   const connection = isNavigation ? navigationConnection : resourceConnection;

@@ -56,9 +56,12 @@ async function checkDocument(tabId, url, caller) {
   await policyLoaded;
   const isFalseMatch = releases.get(url)?.isFalseMatch || falseMatchUrls.get(tabId) === url;
   const warning = new Warning(tabId, { url, followsDocument: true });
-  const verdict = await warning.waitForVerdict(caller, ({ status }) => {
-    if (status !== "suspected") warning.stopWaiting();
-    else if (!isFalseMatch && !hasException(tabId, url)) void warning.openSeparateTab();
+  const verdict = await warning.waitForVerdict(caller, (pendingVerdict) => {
+    if (pendingVerdict.status === "suspected") {
+      if (!isFalseMatch && !hasException(tabId, url)) void warning.openSeparateTab();
+    } else if (pendingVerdict.suspected) warning.stopWaiting();
+    // The agent is silent. No other event would repeat this check, so it continues.
+    else void findTab(tabId).then((tab) => tab?.url === url && showVerdict(tabId, pendingVerdict));
   });
   const tab = await findTabAtOrigin(tabId, url);
   if (tab?.url === url) showVerdict(tabId, verdict);

@@ -14,7 +14,7 @@ interface Verdict {
   matches?: Match[];
   code?: string;
   reason?: string;
-  /** Whether the check continues, as it does with `suspected`, and for a navigation after `agent_timeout`. */
+  /** Whether the check continues, as it does with `suspected`, and except for a subresource after `agent_timeout`. */
   isPending?: boolean;
   /** Whether the prefilter has matched. */
   suspected?: boolean;
@@ -58,7 +58,8 @@ interface Check {
   caller: string;
   tabId?: number;
   resolve: (verdict: Verdict) => void;
-  onUpdate: (verdict: Verdict) => void;
+  /** Absent for a subresource, whose check fails while the agent is silent. */
+  onUpdate?: (verdict: Verdict) => void;
   /** The agent's latest `suspected` or verified decision. */
   verdict?: Verdict;
   heartbeatCount: number;

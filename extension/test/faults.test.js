@@ -231,6 +231,49 @@ describe("faults", () => {
     expectNoRequest("phishing.test");
   });
 
+  it("releases no listed request that the agent has not read, however many unsolicited statuses arrive", async () => {
+    const tabId = await openPage("https://site.test/");
+    const status = { event: "status", protection: { state: "degraded", cause: "lookups_failing" } };
+    await proxy.withholdRequestsDuring(status, async () => {
+      await runScript(tabId, `self.result = fetch("${LISTED_URL}").catch(() => "blocked"); open("${LISTED_URL}")`);
+      await sleep(7000);
+    });
+    expectNoRequest("phishing.test");
+    await waitForWarning("listed");
+    assert.equal(await browser.evaluateScript(tabId, "self.result"), "blocked");
+  });
+
+  it("releases a request without a match whose check the agent has queued during an outage", async () => {
+    const tabId = await openPage("https://site.test/");
+    const [url, protection] = ["https://site.test/queued", { state: "degraded", cause: "lookups_failing" }];
+    proxy.mapEvent = (event) =>
+      event.url === url ? [] : [event.event === "status" ? { ...event, protection } : event];
+    try {
+      await browser.evaluateScript(tabId, `void fetch("${url}")`);
+      await waitUntil("the request arrives", () => site.findRequests("site.test/queued").length);
+    } finally {
+      // This ends the check whose result was dropped.
+      proxy.mapEvent = (event) => [event];
+      proxy.closeConnections();
+      await waitUntilChecking();
+    }
+  });
+
+  it("replaces a page that takes a listed URL while the agent hangs, when it answers", async () => {
+    // Unlike the popup, this page requests no status, whose silence would cause a check of every tab.
+    const helperTabId = await openPage(`${browser.extensionUrl}src/warning.html`);
+    const tabId = await openPage("https://shared-host.test/");
+    await waitUntil("the document is checked", () => countChecks("https://shared-host.test/") >= 2);
+    await cluster.pauseNodesDuring("agent", async () => {
+      assert.equal(await browser.evaluateScript(tabId, `fetch("/data").catch(() => "blocked")`), "blocked");
+      await browser.evaluateScript(tabId, "history.pushState(null, '', '/downloads/silent')");
+      const readBadge = `chrome.tabs.query({ url: "*://shared-host.test/downloads/*" }).then(([{ id }]) => chrome.action.getBadgeText({ tabId: id }))`;
+      await waitUntil("the badge shows", async () => (await browser.evaluateScript(helperTabId, readBadge)) === "?");
+      await browser.closeTab(helperTabId);
+    });
+    await waitForWarning("listed");
+  });
+
   it("blocks a suspected URL whose connection to the agent is lost", async () => {
     proxy.pauseLookups();
     await browser.openTab(LISTED_URL);
