@@ -217,3 +217,25 @@ Filtering `Reporting-Endpoints` was not built: a site gets the same report throu
 
 Requests to a listed URL went out between the agent's kill and its restart, as the manual says for an outage, and none during the pause.
 The controls of background fetches and attribution reports arrived in neither browser, so those are not tested. Nor are `ping` and prefetches in Firefox, or URLs of over 1 MB there.
+
+### Hostile pages with a faulty agent
+
+A second tester spent 30 minutes (12:28 to 12:58 UTC, the tests of the fixes included) on the relay's timeout, held navigations and batches, with the tests' harness on 2 busy vCPUs. Each case ran once, in both browsers unless one is named.
+A pause is a `SIGSTOP` of the agent. The rows with `fleet` had a tick of 10 s and no fault, and all but the second ran only in Chromium.
+
+| Case | Result |
+|---|---|
+| The agent reads nothing, while unsolicited `degraded` statuses arrive | **A listed page and subresource went out**, since each status counted as a heartbeat's response. Fixed: a heartbeat counts only after an event with a later ID, which a check of an empty URL provides. The proxy produced these statuses. With a paused operator, 1,500 listed requests and six publications, the agent's version did not change, and nothing went out (Chromium). |
+| During a pause a page takes a listed URL by `pushState`, or from its service worker (Chromium) | **The page stayed after the agent resumed**: silence ended its check, and only the navigations' connection causes a new one. Fixed: silence fails only subresources, and other checks continue. |
+| `fleet`: a page requests 1,200 URLs of one listed host, and then calls `pushState` | **The same leak, caused by the page alone.** After the fix the page is replaced once the agent has read the backlog, as it is if a new version lists it. A longer backlog delays that. |
+| `fleet`: another tab during those 1,200 requests | **Open: its subresources fail.** The checks share one lookup, so they fit the caller's share, but reach the connection's limit of 1,024. The agent stops reading, which the relay reports as silence. A typed URL was requested within 0.7 s. A limit on each caller's sent checks would stop one site, but not several. |
+| A pause between the POST of a download and its response | **Open in Chromium: the download is cancelled, and then repeated as a GET**, whose response is saved instead. Firefox keeps the file. |
+| "Proceed" to a download during a pause | Open in Chromium: it is cancelled, and requested again when the agent resumes. |
+| A held POST with 40 short pauses and a flood, with nine clicks on "Proceed" as the agent resumes, or with a stopped worker and a 307 redirect | No POST arrived twice, and no listed request went out. |
+| A pause, a kill and a restart during a flood | The held POST and the held listed page stayed blocked. Chromium sent 43 new listed requests while no agent ran, as the manual says. |
+| The proxy closes the connections 40 times during a flood | Chromium sent 3 listed requests, presumably on connections that closed before `hello`, which counts as no agent. No page caused a closure. |
+| A new version during a pause, with and without a flood | The listed tabs were replaced, or closed in a slow Firefox. A held navigation went out on the previous version first. |
+| Batches of 127 URLs of 8 KiB and URLs of up to 2 MiB, all of backslashes, and five odd spellings | Blocked, and no connection closed. |
+| `fleet`: 20 subresources of 1 MB, or five tabs that navigate repeatedly to false matches of 500 kB | A typed URL was requested within 1 s. The navigations did not reach the limit of their connection. |
+
+`faults` has three new tests. Two fail without the fixes, and the third shows that an outage still releases a queued check.
