@@ -229,7 +229,7 @@ A pause is a `SIGSTOP` of the agent. The rows with `fleet` had a tick of 10 s an
 | During a pause a page takes a listed URL by `pushState`, or from its service worker (Chromium) | **The page stayed after the agent resumed**: silence ended its check, and only the navigations' connection causes a new one. Fixed: silence fails only subresources, and other checks continue. |
 | `fleet`: a page requests 1,200 URLs of one listed host, and then calls `pushState` | **The same leak, caused by the page alone.** After the fix the page is replaced once the agent has read the backlog, as it is if a new version lists it. A longer backlog delays that. |
 | `fleet`: another tab during those 1,200 requests | **Open: its subresources fail.** The checks share one lookup, so they fit the caller's share, but reach the connection's limit of 1,024. The agent stops reading, which the relay reports as silence. A typed URL was requested within 0.7 s. A limit on each caller's sent checks would stop one site, but not several. |
-| A pause between the POST of a download and its response | **Open in Chromium: the download is cancelled, and then repeated as a GET**, whose response is saved instead. Firefox keeps the file. |
+| A pause between the POST of a download and its response | **Chromium cancelled the download, and then repeated it as a GET**, whose response it saved instead. Fixed, with a test: silence does not cancel the first download of a request that the gate has released. |
 | "Proceed" to a download during a pause | Open in Chromium: it is cancelled, and requested again when the agent resumes. |
 | A held POST with 40 short pauses and a flood, with nine clicks on "Proceed" as the agent resumes, or with a stopped worker and a 307 redirect | No POST arrived twice, and no listed request went out. |
 | A pause, a kill and a restart during a flood | The held POST and the held listed page stayed blocked. Chromium sent 43 new listed requests while no agent ran, as the manual says. |

@@ -8,12 +8,16 @@ const NO_TAB_ID = -1;
 
 /** Returns whether `url` blocks the download. @param {string} url @param {() => void} cancelDownload */
 async function checkHop(url, cancelDownload) {
-  const { caller = { name: "#downloads" }, isAccepted, isFalseMatch } = releases.get(url) ?? {};
+  const release = releases.get(url);
+  const { caller = { name: "#downloads" }, isAccepted, isNew, isFalseMatch } = release ?? {};
+  if (release) release.isNew = false;
   if (isAccepted || !/^https?:/.test(url)) return false;
   const warning = new Warning(NO_TAB_ID, { url });
   // Chromium holds a download for only 15 s, which can be less than a lookup.
-  const verdict = await warning.waitForVerdict(caller, ({ status }) => {
-    if (isFalseMatch && status === "suspected") return;
+  const verdict = await warning.waitForVerdict(caller, ({ status, suspected }) => {
+    // Silence does not undo the gate's verdict for this request, and a repetition would turn a POST into a GET.
+    const hasMatch = status === "suspected" || suspected;
+    if (status !== "listed" && (hasMatch ? isFalseMatch : isNew)) return;
     cancelDownload();
     void warning.openSeparateTab();
   });

@@ -13,7 +13,8 @@ const stateLoaded = Promise.all([policyLoaded, hostsLoaded]);
 
 /**
  * The recently released navigations and prefilter matches, by URL. A later check with that caller uses its cache.
- * @type {Map<string, { caller: Caller, isFalseMatch?: boolean, isAccepted?: boolean }>}
+ * An entry `isNew` until the first download from its URL.
+ * @type {Map<string, { caller: Caller, isFalseMatch?: boolean, isAccepted?: boolean, isNew?: boolean }>}
  */
 export const releases = new RecentMap(256);
 /** @type {Map<string, string>} The URLs of the document requests that this worker has released, by request ID. */
@@ -36,7 +37,12 @@ function releaseRequest({ requestId, type, tabId, url }, caller, verdict) {
   const isFalseMatch = verdict?.status === "not_listed" && verdict.suspected;
   if (caller.isNavigation || isAccepted || isFalseMatch) {
     // A verdict from the cache does not repeat that the prefilter has matched.
-    releases.set(url, { caller, isAccepted, isFalseMatch: isFalseMatch || releases.get(url)?.isFalseMatch });
+    releases.set(url, {
+      caller,
+      isAccepted,
+      isNew: true,
+      isFalseMatch: isFalseMatch || releases.get(url)?.isFalseMatch,
+    });
   }
   return {};
 }

@@ -274,6 +274,25 @@ describe("faults", () => {
     await waitForWarning("listed");
   });
 
+  it("saves the response to a released POST if the agent then hangs, and sends no GET", async () => {
+    const form = "<form method=post action=https://bank.test/file.txt>";
+    const tabId = await openPage(createPageUrl("https://form.test/", form));
+    let resumeResponses;
+    site.responsesResumed = new Promise((resolve) => (resumeResponses = resolve));
+    await runScript(tabId, "document.forms[0].submit()");
+    await waitUntil("the POST arrives", () => site.findRequests("bank.test").length);
+    await cluster.pauseNodesDuring("agent", async () => {
+      resumeResponses();
+      // The relay reports silence after 5 s.
+      await sleep(9000);
+    });
+    await waitUntil("the file is saved", () => listFiles().includes("file.txt"));
+    assert.deepEqual(
+      site.findRequests("bank.test").map(({ method }) => method),
+      ["POST"],
+    );
+  });
+
   it("blocks a suspected URL whose connection to the agent is lost", async () => {
     proxy.pauseLookups();
     await browser.openTab(LISTED_URL);

@@ -24,6 +24,7 @@ export class Site {
   /** Further redirects, from a host and path to a URL. */
   redirects = new Map();
   delayMs = 0;
+  responsesResumed = Promise.resolve();
 
   constructor() {
     const options = "req -x509 -newkey rsa:2048 -nodes -subj /CN=site.test -keyout - -out -".split(" ");
@@ -47,6 +48,7 @@ export class Site {
 
   async #handleRequest(request, response) {
     this.#recordRequest(request, await text(request).catch(() => "(aborted)"));
+    await this.responsesResumed;
     if (this.delayMs) await sleep(this.delayMs);
     const { pathname, searchParams } = new URL(request.url, "http://site.test");
     const location = searchParams.get("redirect") ?? this.redirects.get(request.headers.host + pathname);
