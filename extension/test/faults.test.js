@@ -255,6 +255,10 @@ describe("faults", () => {
       // This ends the check whose result was dropped.
       proxy.mapEvent = (event) => [event];
       proxy.closeConnections();
+      // This page is blocked if its check precedes the loss, and otherwise uses a new connection.
+      await browser.openTab("http://ready.test/loss");
+      const isDecided = async () => site.findRequests("ready.test/loss").length || (await listWarnings()).length;
+      await waitUntil("the extension has seen the loss", isDecided);
       await waitUntilChecking();
     }
   });
