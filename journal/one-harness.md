@@ -88,3 +88,9 @@ Wrong guesses: that the scenarios' lists or polling waste much, and that an idle
 [One run](ci-queue.md#failures-after-the-election-and-the-striped-default) on shared CPUs had eight refused slots. Two copies on two overloaded CPUs reproduced that: one could not read an agent's status, and the other had 39 refused slots.
 Its frontends counted 129 refusals, all as `timeout`, and none as `version_not_served`, which a retired version would cause. So starved workers missed the reply timeout.
 The first run's counters are lost, so for it this is inferred. The scenario keeps its own CPUs and its assertion.
+
+## The first whole run
+
+On 32 vCPUs a clean clone took 21 minutes, against the model's 19 and the target of 15. `checks/portability` ran alone for the last 2.5 minutes, because its build is background work and ended after 1,015 s.
+One of 493 jobs failed: the cleanup of an extension test opened a page before the extension had seen that its connection was closed. It now waits for that, with the same assertions.
+An earlier run found that the simulator's new attack `ListFalseProfiles` had no alert scenario. The first one passed for a wrong reason, since the faulty node exited on the unknown name. With the name, no alert fires, as expected.

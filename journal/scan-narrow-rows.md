@@ -100,7 +100,7 @@ broadcasts remove up to a sixth of them and gained nothing, so a load seems to c
 **Problem.** A stripe's rows have 288 bytes. On an idle Zen 5 with all 32 vCPUs, `bench scan` of `58e3eadb` gave 32,878, 31,742 and 31,534 slots/s with four stripes, against 12,426, 12,223 and 12,796
 for `384b76a`: **2.65, 2.60 and 2.46 times**, where 2.6 is required, 3.2 the aim, and 3.05 the ideal at the byte rate of whole records. That is about 1.2 TB/s for each vCPU, and 30 machines need 1.3.
 
-**Result.** Stripes are about 1.09 times as fast (the product of the gains below), and whole records 1.05 times. **The aim is missed, and all 32 vCPUs were not measured again.**
+**Result.** Stripes are about 1.09 times as fast (the product of the gains below), and whole records 1.05 times. **The aim is missed.**
 `bench scan --records 16000000 --threads 8 --batch 6144 --row-ranges 2 --changes 0`, alternately, on 8 vCPUs of a Zen 5 whose other 24 were compiling. Every answer was verified.
 
 | | Slots/s | Times `384b76a` |
@@ -108,6 +108,9 @@ for `384b76a`: **2.65, 2.60 and 2.46 times**, where 2.6 is required, 3.2 the aim
 | `384b76a`, whole records | 3,956; 4,322; 4,214 | |
 | `58e3eadb`, four stripes | 11,157; 9,606; 10,812 | 2.82; 2.22; 2.57 |
 | Now | 11,306; 12,737; 12,551 | **2.86; 2.95; 2.98** |
+
+On all 32 vCPUs of the idle machine (`--threads 32 --batch 12288 --changes 0`), `06be0f2a` then gave 38,365, 38,152 and 38,077 slots/s, alternating with 13,244, 12,145 and 11,902 for `384b76a`:
+**2.90, 3.14 and 3.20 times.** That is 1.44 TB/s for each vCPU, for which `plan` needs 31 machines for 40M browsers.
 
 **Method.** A loaded worker scans one slice of 1,024 leaves of each stripe in a step, with one block of 1,536 keys for each. Variants ran that shape on random slices in separate processes, in random order,
 and their answers were compared. A ratio is the interquartile mean of 20 to 60 rounds. Repeated series differ by up to 2%, so the smaller gains are uncertain. No two of the 8 vCPUs shared a core's GFNI units,
