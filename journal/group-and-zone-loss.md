@@ -92,7 +92,7 @@ The loader already followed the pointer once the client's version had expired, w
 Polling at the expiry would make all clients ask within one tick. The timer now runs all the time, with 2.5 to 7.5 minutes, and causes a request only while exactly one operator is silent or no version is served.
 The files wait until the old prefilter expires. At 40 million clients an outage costs the mirrors 133,000 pointer requests a second, and about as many deltas.
 
-[Bug 1480](bug-1480-new-links-abandon-prefilter-version.md) stays open: its mirror lacks the files, so no timer helps.
+[Bug 1480](bug-1480-new-links-abandon-prefilter-version.md) is not affected: its mirror lacks the files, so no timer helps.
 
 ## A total of failed downloads
 

@@ -1,6 +1,6 @@
 # An independent check of 0.3.0
 
-The checker wrote none of the code. It took the promises below from the brief and the docs, recorded real agents and packets under faults, and compared each record with a
+The checker wrote none of the code. It took the promises below from the requirements and the docs, recorded real agents and packets under faults, and compared each record with a
 model that imports no product code: [`history_check.py`](../scenarios/history/history_check.py) and [`history_rules.py`](../scenarios/history/history_rules.py).
 
 ## Promises

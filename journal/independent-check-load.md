@@ -7,7 +7,7 @@ The checker wrote none of the code under test. [experiments/load_check](../exper
 
 | | From | Promise | How the record shows it |
 |---|---|---|---|
-| P1 | Brief, threat model | Nobody learns what a user checks, or when | Captures of four busy and four idle agents have the same requests in every tick. Contents and timing within a tick are not checked |
+| P1 | Requirements, threat model | Nobody learns what a user checks, or when | Captures of four busy and four idle agents have the same requests in every tick. Contents and timing within a tick are not checked |
 | P2 | Both | An answer is the exact record of one named version, or a refusal | Every answer is compared with a model. Two entries of one URL change together |
 | P3 | Both | A saved version survives any crash | Each version is exported from a store of each operator, and the last from all six |
 | P4 | Both | An answer is at most 10 minutes behind | Its time is compared with the first sign of a successor |

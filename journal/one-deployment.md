@@ -33,4 +33,4 @@ Those of keys are in [key-serials.md](key-serials.md).
 | `configure_breaks_nodes_of_0_2_0`, `cold_start_removes_legacy_deltas`, `manual/upgrade-from-0.1.0`, and the cases `small`, `reference`, `fleet` and `sites` of `manual/earlier-release` | Mixed releases no longer run. The manual checks are in CI now | `upgrade_sites.sh` and `upgrade_cluster_directory.sh` |
 | `reports_of_release_0_2_0_permit_a_restart_unless_...`, `store_that_lacks_a_saved_version_is_not_part_of_a_quorum` | Their fixture was of 0.2.0, whose expired nodes stayed ready | `incomplete_report_or_lagging_store_permits_no_restart_that_depends_on_it`, on reports of running nodes |
 | `old_delta_files_are_removed` | It counted the files for 0.2.0 | The same run asserts that the directory gets no mutable name but the pointer |
-| Helpers that read `filter.snapshot`, in `versions/prefilter.rs`, `state_directory.rs` and the fuzz targets | The file is gone | They follow the pointer |
+| Test functions that read `filter.snapshot`, in `versions/prefilter.rs`, `state_directory.rs` and the fuzz targets | The file is gone | They follow the pointer |

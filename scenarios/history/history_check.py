@@ -1,4 +1,4 @@
-"""Runs a deployment under load and faults, records answers and packets, and checks the record against PROMISES.md.
+"""Runs a deployment under load and faults, records answers and packets, and checks the record against the promises.
 
     scenarios/run scenarios/history/history_check.py SCENARIO [--seconds N] [--profile fleet|small] [--stripes 1|4] [--tick-ms N] [--freshness-ms N] [--control]
     scenarios/run scenarios/history/history_check.py --check DIRECTORY    checks the record that KEEP_DIRECTORY has kept
