@@ -20,7 +20,7 @@ The extension now has about 1,100 lines, of which 800 are neither comments nor e
 - **The provisional warning has its own tab**, because a navigation of the same tab aborts the held request and loses its POST. The confirmed warning is a redirect of that request, so it cannot replace a later page.
 - **The timeout measures silence, and blocks.** One that measures a check's age and then releases the request is a bypass: a flood delays the check. The extension sends `watch_status` once a second while checks are pending, and [the relay times the response](#a-starved-browser). The cost is that a hung agent causes a warning on every page.
 - **The agent declares an outage.** `queue_full`, `timeout` and `too_many_lookups` block while it reports `protected`, since a page can cause them, and otherwise release. This replaces the guess `isContended`. Blocking them always would stop all browsing in `fleet` while the prefilter is missing.
-- **Navigations have their own connection**, because the agent stops reading from one with 1,024 unanswered checks. A check that overflows its caller's share waits for another one's result, so a page without a prefilter loads completely.
+- **Navigations have their own connection**, so that they wait behind no subresource, and [callers share each connection](#shares-of-a-connection). A check that overflows its caller's share waits for another one's result, so a page without a prefilter loads completely.
 - **The lookups of a page that was left are cancelled**, through the agent's new `cancel`. One tab could otherwise visit 64 sites and occupy every caller.
 - **A stopped worker releases its held requests** in both browsers. A second listener, on `onBeforeSendHeaders`, starts a new worker and holds documents again. Subresources have none, since it would add a second blocking event to each.
 - **New versions** are found by the agent's writer thread, which compares the version once a second on a connection that watches the status. A sink in the client would save that second, and change every embedder's callback.
@@ -58,6 +58,32 @@ The flood of 70 frames then passed 5 of 5 runs in Firefox on two busy vCPUs, whi
 
 Tests in `faults`: "blocks while the agent hangs, and checks again on request" is replaced by "holds a POST and a listed page while the agent hangs, and continues both when it answers",
 which needs no click. "Check again" keeps its test with a silent operator. New are "does not take a delay of the native messages ...", "fails a subresource while the agent hangs ..." and "releases no listed request in an outage ...", and two unit tests of the relay. The flood tests are unchanged.
+
+## A connection that closes before its first event
+
+The extension took every connection that closed before `hello` for a missing agent, and released its checks. With a proxy that accepts and then closes each connection, both browsers sent a listed request at once.
+A running agent can do that too, when it evicts a connection or crashes. The relay now sends `connected` once it has reached the socket, and any later loss blocks as `connection_lost`.
+It also reads its input until the browser closes the port, since a browser whose write to an exited relay fails can discard the unread events. That is a precaution, and was not observed.
+
+Blocking whenever the relay has not reported a missing socket was rejected: a removed binary would then stop all browsing.
+
+`faults` has the new test "blocks requests while the agent closes each connection before its first event", which fails with the previous binary in both browsers.
+"opens pages without an agent ..." simulated the missing agent in exactly that way. Its proxy now stops listening, and its assertions are unchanged.
+
+## Shares of a connection
+
+The agent stops reading from a connection with 1,024 unanswered checks or 16 MiB, and the relay reported that as silence. The checks of one listed host share a lookup, so the agent's own queue shares did not limit them.
+
+| Option | Result |
+|---|---|
+| A fixed limit for each caller | 16 would be safe for 64 callers, but splits an ordinary page into seven round trips. With 250, four sites fill the connection. Not built. |
+| A connection for each caller | Each is a process, and the agent accepts 256. Not built. |
+| **A caller may use a third of the free capacity** | The first gets 250 of 1,000 units, and each further one a quarter of the rest. A URL costs a unit for each 8 KiB. |
+
+The agent therefore always reads, including each `cancel`. About 20 flooding tabs still use the whole capacity, and other checks then wait for a lookup, but none fails.
+A page that is left loses its unsent checks too. In an outage, checks that have timed out are cancelled while others wait, so a site's requests go out at 250 in 4 s.
+
+`agent.test.js` runs the connection against a model of the agent, without a browser or a clock. Six of its seven tests fail with the previous code, and the other covers the repetition after `queue_full`.
 
 ## Overhead
 
@@ -228,12 +254,12 @@ A pause is a `SIGSTOP` of the agent. The rows with `fleet` had a tick of 10 s an
 | The agent reads nothing, while unsolicited `degraded` statuses arrive | **A listed page and subresource went out**, since each status counted as a heartbeat's response. Fixed: a heartbeat counts only after an event with a later ID, which a check of an empty URL provides. The proxy produced these statuses. With a paused operator, 1,500 listed requests and six publications, the agent's version did not change, and nothing went out (Chromium). |
 | During a pause a page takes a listed URL by `pushState`, or from its service worker (Chromium) | **The page stayed after the agent resumed**: silence ended its check, and only the navigations' connection causes a new one. Fixed: silence fails only subresources, and other checks continue. |
 | `fleet`: a page requests 1,200 URLs of one listed host, and then calls `pushState` | **The same leak, caused by the page alone.** After the fix the page is replaced once the agent has read the backlog, as it is if a new version lists it. A longer backlog delays that. |
-| `fleet`: another tab during those 1,200 requests | **Open: its subresources fail.** The checks share one lookup, so they fit the caller's share, but reach the connection's limit of 1,024. The agent stops reading, which the relay reports as silence. A typed URL was requested within 0.7 s. A limit on each caller's sent checks would stop one site, but not several. |
+| `fleet`: another tab during those 1,200 requests | **Its subresources failed**, which is [fixed](#shares-of-a-connection). The checks share one lookup, so they fit the caller's share, but reach the connection's limit of 1,024. The agent stops reading, which the relay reports as silence. A typed URL was requested within 0.7 s. |
 | A pause between the POST of a download and its response | **Chromium cancelled the download, and then repeated it as a GET**, whose response it saved instead. Fixed, with a test: silence does not cancel the first download of a request that the gate has released. |
-| "Proceed" to a download during a pause | Open in Chromium: it is cancelled, and requested again when the agent resumes. |
+| "Proceed" to a download during a pause | Chromium cancelled it, and requested it again when the agent resumed. After the previous row's fix it is requested once and saved, in Chromium after its hold of 15 s. That ran once in Firefox and twice in Chromium, and is not in CI. |
 | A held POST with 40 short pauses and a flood, with nine clicks on "Proceed" as the agent resumes, or with a stopped worker and a 307 redirect | No POST arrived twice, and no listed request went out. |
 | A pause, a kill and a restart during a flood | The held POST and the held listed page stayed blocked. Chromium sent 43 new listed requests while no agent ran, as the manual says. |
-| The proxy closes the connections 40 times during a flood | Chromium sent 3 listed requests, presumably on connections that closed before `hello`, which counts as no agent. No page caused a closure. |
+| The proxy closes the connections 40 times during a flood | **Chromium sent 3 listed requests**, which is [fixed](#a-connection-that-closes-before-its-first-event). No page caused a closure. |
 | A new version during a pause, with and without a flood | The listed tabs were replaced, or closed in a slow Firefox. A held navigation went out on the previous version first. |
 | Batches of 127 URLs of 8 KiB and URLs of up to 2 MiB, all of backslashes, and five odd spellings | Blocked, and no connection closed. |
 | `fleet`: 20 subresources of 1 MB, or five tabs that navigate repeatedly to false matches of 500 kB | A typed URL was requested within 1 s. The navigations did not reach the limit of their connection. |

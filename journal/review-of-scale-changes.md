@@ -14,6 +14,8 @@ Both let a successor import an old copy of a feed, and each test failed without 
 
 The model in `file_model.rs` had the first bug too, because it restates the rule and not the promise. It has the new rule now.
 
+The extension's `#handleStatus` counted unsolicited statuses as heartbeats, and could release a check that the agent had not read. That is [fixed, with a test](holding-requests.md#hostile-pages-with-a-faulty-agent).
+
 ## Open
 
 These come from reading, and have no test.
@@ -23,7 +25,6 @@ These come from reading, and have no test.
 | `count_due_slots` of `load` | It rounds each session's due ticks down, and `on_time_share` divides by the ended slots | In 180 s with a tick of 30 s, a session can skip one tick unnoticed. Compare `on_time` with the sessions times the ticks |
 | A stalled leader | One listing takes over 10 s, and a standby has no `feed_directory` | That standby leads for good, and reports every watched feed as `missing` |
 | `take_over_inherited_files` | Two files are both refused, and each of two hosts knows the order of one | The leadership moves at every poll |
-| The extension's `#handleStatus` | In an outage, four unsolicited statuses arrive while a page's backlog keeps the agent from reading a check | They count as heartbeats, and the request is released unchecked |
 | `tests/versions/feeds.rs` | It runs on idle time in CI, and a listing has a real timeout of 10 s | It fails if its thread gets no CPU for that long |
 
 ## Changed tests

@@ -1,5 +1,7 @@
 // The connections to the local agent, through its native messaging host.
 
+import { CheckQueue } from "./check-queue.js";
+
 const HOST_NAME = "org.blindlist.agent";
 const HEARTBEAT_INTERVAL_MS = 1000;
 /** During an outage the agent may queue a check for minutes. One without a match ends after this many responses. */
@@ -28,8 +30,7 @@ class Connection {
   #heartbeatTimer;
   /** @type {Map<number, Check>} The checks at the agent, by ID. */
   #checks = new Map();
-  /** @type {Map<string, { sentCount: number, deferred: Check[] }>} The callers that have checks at the agent. */
-  #callers = new Map();
+  #queue = new CheckQueue();
   /** @type {object[]} */
   #batch = [];
   /** @type {ReturnType<typeof setTimeout> | undefined} Set while the previous batch has no response. */
@@ -41,8 +42,9 @@ class Connection {
   #maxEventId = -1;
   /** @type {Verdict | undefined} Set from the relay's `silence` until the agent's next event. */
   #silenceRefusal;
-  /** Set by the agent's first message. */
-  #lookupTimeMs = NaN;
+  /** Whether the relay has reached the agent's socket. */
+  #isConnected = false;
+  #lookupTimeMs = 0;
   #status = UNAVAILABLE_STATUS;
 
   /** @param {boolean} isForNavigations */
@@ -97,21 +99,25 @@ class Connection {
   /** @param {Check} check */
   submitCheck(check) {
     if (this.#silenceRefusal && !check.onUpdate) return this.#finishCheck(check, this.#silenceRefusal);
-    const [id, caller] = [this.#nextId++, this.#callers.get(check.caller) ?? { sentCount: 0, deferred: [] }];
-    caller.sentCount++;
-    this.#callers.set(check.caller, caller);
-    this.#checks.set(id, check);
-    this.#heartbeatTimer ??= setInterval(() => this.#sendHeartbeat(), HEARTBEAT_INTERVAL_MS);
-    this.#postMessage({ id, url: check.url, caller: check.caller });
+    this.#queue.addCheck(check);
+    this.#sendChecks();
   }
 
-  /** @param {(check: Check) => boolean} isCancelled */
+  #sendChecks() {
+    for (let check; (check = this.#queue.takeCheck());) {
+      const id = this.#nextId++;
+      this.#checks.set(id, check);
+      this.#heartbeatTimer ??= setInterval(() => this.#sendHeartbeat(), HEARTBEAT_INTERVAL_MS);
+      this.#postMessage({ id, url: check.url, caller: check.caller });
+    }
+  }
+
+  /** Also cancels the checks that wait behind a cancelled one of their tab. @param {(check: Check) => boolean} isCancelled */
   cancelChecks(isCancelled) {
-    for (const caller of this.#callers.values()) {
-      caller.deferred
-        .filter(isCancelled)
-        .forEach((check) => this.#finishCheck(check, { status: "refused", code: "cancelled" }));
-      caller.deferred = caller.deferred.filter((check) => !isCancelled(check));
+    const getKey = (/** @type {Check} */ { tabId, caller }) => `${tabId} ${caller}`;
+    const cancelledKeys = new Set(this.#listChecks().filter(isCancelled).map(getKey));
+    for (const check of this.#queue.removeChecks((check) => cancelledKeys.has(getKey(check)))) {
+      this.#finishCheck(check, { status: "refused", code: "cancelled" });
     }
     for (const [id, check] of this.#checks) {
       if (!isCancelled(check)) continue;
@@ -119,6 +125,7 @@ class Connection {
       check.tabId = undefined;
       this.#postMessage({ command: "cancel", id });
     }
+    this.#sendChecks();
   }
 
   /** The relay times the response. A page can starve the browser, so no time that is measured here decides a check. */
@@ -137,9 +144,12 @@ class Connection {
     this.#heartbeatId = undefined;
     this.#reportStatus((this.#status = status));
     if (protection.state === "protected") return;
+    const hasBacklog = this.#queue.listChecks().length > 0;
     for (const [id, check] of this.#checks) {
       if (id >= endId || check.verdict || ++check.heartbeatCount <= MAX_OUTAGE_HEARTBEATS) continue;
       check.resolve({ ...createRefusal("timeout", protection.cause), protection });
+      // Its lookups would fill the agent's cache, but the unsent checks would wait for them.
+      if (hasBacklog) this.#postMessage({ command: "cancel", id });
     }
   }
 
@@ -153,14 +163,16 @@ class Connection {
       if (!onUpdate) this.#finishCheck(check, refusal);
       else onUpdate({ ...refusal, isPending: true, suspected: Boolean(verdict), threat_type: verdict?.threat_type });
     }
+    this.#queue.removeChecks(({ onUpdate }) => !onUpdate);
   }
 
   #listChecks() {
-    return [...this.#checks.values(), ...[...this.#callers.values()].flatMap(({ deferred }) => deferred)];
+    return [...this.#checks.values(), ...this.#queue.listChecks()];
   }
 
   /** @param {AgentEvent} event */
   #handleEvent(event) {
+    if (event.event === "connected") return void (this.#isConnected = true);
     if (event.event === "silence") return this.#handleSilence(event.message);
     if (event.event === "error") return this.#handleLoss(event.message);
     this.#silenceRefusal = undefined;
@@ -182,18 +194,12 @@ class Connection {
     check.onUpdate?.(check.verdict);
   }
 
-  /** A check that overflows its caller's queue share waits for another one's result. @param {number} id @param {Check} check @param {Verdict} result */
+  /** @param {number} id @param {Check} check @param {Verdict} result */
   #handleResult(id, check, result) {
-    const caller = this.#callers.get(check.caller) ?? { sentCount: 1, deferred: [] };
     this.#checks.delete(id);
-    caller.sentCount--;
-    if (result.code === "queue_full" && caller.sentCount > 0 && this.#status.protection.state === "protected") {
-      return void caller.deferred.push(check);
-    }
-    this.#finishCheck(check, result);
-    const nextCheck = caller.deferred.shift();
-    if (nextCheck) this.submitCheck(nextCheck);
-    else if (caller.sentCount === 0) this.#callers.delete(check.caller);
+    const hasOverflowed = result.code === "queue_full" && this.#status.protection.state === "protected";
+    if (this.#queue.releaseCheck(check, hasOverflowed)) this.#finishCheck(check, result);
+    this.#sendChecks();
   }
 
   /** @param {Check} check @param {Verdict} result */
@@ -204,20 +210,20 @@ class Connection {
     resolve({ threat_type: verdict?.threat_type, ...result, suspected, protection: this.#status.protection });
   }
 
-  /** An agent that has never responded is not running, which no page can cause. @param {string} cause */
+  /** Without a relay or a socket no agent is running, which no page can cause. @param {string} cause */
   #handleLoss(cause) {
-    const code = Number.isNaN(this.#lookupTimeMs) && !this.#silenceRefusal ? "agent_unavailable" : "connection_lost";
+    const code = this.#isConnected ? "connection_lost" : "agent_unavailable";
     this.#port?.disconnect();
-    [this.#batch, this.#lookupTimeMs] = [[], NaN];
+    [this.#batch, this.#isConnected] = [[], false];
     this.#port = this.#heartbeatId = this.#silenceRefusal = undefined;
     this.#reportStatus((this.#status = UNAVAILABLE_STATUS));
     this.#listChecks().forEach((check) => this.#finishCheck(check, createRefusal(code, cause)));
     this.#checks.clear();
-    this.#callers.clear();
+    this.#queue = new CheckQueue();
   }
 }
 
-// The agent stops reading from a connection with a large backlog, so navigations have their own.
+// Navigations have their own connection, so that they wait behind no subresource.
 const [navigationConnection, resourceConnection] = [new Connection(true), new Connection(false)];
 const connections = [navigationConnection, resourceConnection];
 

@@ -17,7 +17,7 @@ async function checkHop(url, cancelDownload) {
   const verdict = await warning.waitForVerdict(caller, ({ status, suspected }) => {
     // Silence does not undo the gate's verdict for this request, and a repetition would turn a POST into a GET.
     const hasMatch = status === "suspected" || suspected;
-    if (status !== "listed" && (hasMatch ? isFalseMatch : isNew)) return;
+    if (hasMatch ? isFalseMatch : isNew) return;
     cancelDownload();
     void warning.openSeparateTab();
   });

@@ -39,6 +39,7 @@ interface AgentStatus {
 }
 
 type AgentEvent =
+  | { event: "connected" }
   | { event: "hello"; lookup_time_ms: number }
   | ({ event: "status" } & AgentStatus)
   | ({ event: "suspected"; id: number; version?: number } & Partial<Match>)

@@ -16,7 +16,7 @@ if (!process.env.BLINDLIST_ISOLATED)
 const FIREFOX_ID = "extension@blindlist.org";
 const FIREFOX_UUID = "7c1f3b52-5d0e-4c59-9d53-0a6c1f6e2b11";
 const FIREFOX_EXTENSION = `WebExtensionPolicy.getByID("${FIREFOX_ID}").extension`;
-const COMMAND_TIMEOUT_MS = 30_000;
+const [COMMAND_TIMEOUT_MS, START_TIMEOUT_MS] = [30_000, 90_000];
 export const DOWNLOAD_DIRECTORY = join(homedir(), "Downloads");
 
 export function writeFile(path, content) {
@@ -34,7 +34,7 @@ class Browser {
       const socket = new WebSocket(await getSocketUrl());
       return once(socket, "open").then(() => socket);
     };
-    this.socket = await waitUntil(`${command} accepts a connection`, connectSocket, 90_000);
+    this.socket = await waitUntil(`${command} accepts a connection`, connectSocket, START_TIMEOUT_MS);
     this.socket.on("error", () => {});
     this.socket.on("message", (data) => {
       const message = JSON.parse(data);
@@ -48,7 +48,9 @@ class Browser {
       this.#callbacks.set(id, ({ error, message, result }) =>
         error ? reject(new Error(`${method}: ${error.message ?? message}`)) : resolve(result),
       );
-      setTimeout(reject, COMMAND_TIMEOUT_MS, new Error(`${method}: no response in ${COMMAND_TIMEOUT_MS} ms`)).unref();
+      // Firefox accepts the connection early, and creates the session at the end of its start.
+      const timeoutMs = method === "session.new" ? START_TIMEOUT_MS : COMMAND_TIMEOUT_MS;
+      setTimeout(reject, timeoutMs, new Error(`${method}: no response in ${timeoutMs} ms`)).unref();
       this.socket.send(JSON.stringify({ id, method, params, sessionId }));
     });
   }

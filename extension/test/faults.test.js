@@ -38,10 +38,20 @@ import { runBlindlist, waitUntil } from "./support.js";
 const LISTED_URL = "https://phishing.test/";
 const countChecks = (url) => proxy.checks.filter((check) => check.url === url).length;
 
+const readProtectionState = () =>
+  evaluateInExtension(`chrome.runtime.sendMessage({ type: "get_status" }).then((status) => status.protection.state)`);
+
 const INTERRUPTIONS = {
   stops: () => browser.stopWorker(),
   "is killed": async () => process.kill(await browser.findExtensionProcessId(), "SIGKILL"),
 };
+
+/** A status arrives on the navigations' connection, and a request needs that of the subresources. */
+async function waitUntilReconnected() {
+  await waitUntil("protection is on", async () => (await readProtectionState()) === "protected");
+  const tabId = await openPage("http://ready.test/");
+  await waitUntil("a request succeeds", () => browser.evaluateScript(tabId, `fetch("/data").then(({ ok }) => ok)`));
+}
 
 function openPrivateWindow(url) {
   if (!IS_FIREFOX)
@@ -306,6 +316,25 @@ describe("faults", () => {
     expectNoRequest("phishing.test");
   });
 
+  it("blocks requests while the agent closes each connection before its first event", async () => {
+    const tabId = await openPage("https://site.test/");
+    proxy.agentPath = "/nonexistent";
+    proxy.closeConnections();
+    try {
+      // At most the first one uses the old connection.
+      for (let index = 0; index < 10; index++) {
+        const script = `fetch("${LISTED_URL}${index}").then(() => "sent", () => "blocked")`;
+        assert.equal(await browser.evaluateScript(tabId, script), "blocked");
+      }
+      await clickLink(tabId, LISTED_URL);
+      await waitForWarning("refused", /did not answer/);
+      expectNoRequest("phishing.test");
+    } finally {
+      proxy.agentPath = cluster.socketPath;
+      await waitUntilReconnected();
+    }
+  });
+
   it("blocks a suspected URL and opens an unlisted one while an operator is silent", async () => {
     await cluster.pauseNodesDuring("b-frontend", async () => {
       await browser.openTab("https://uncategorized.test/");
@@ -320,12 +349,10 @@ describe("faults", () => {
   it("opens pages without an agent unless the user prefers warnings, and checks them when it returns", async () => {
     const setPreference = (warnOnRefusal) =>
       evaluateInExtension(`chrome.storage.local.set({ warnOnRefusal: ${warnOnRefusal} })`);
-    proxy.agentPath = "/nonexistent";
-    proxy.closeConnections();
+    proxy.stopServer();
     try {
       // A check that is sent before the extension sees the loss is blocked as `connection_lost`.
-      const readState = `chrome.runtime.sendMessage({ type: "get_status" }).then((status) => status.protection.state)`;
-      await waitUntil("the extension has seen the loss", async () => (await evaluateInExtension(readState)) === "off");
+      await waitUntil("the extension has seen the loss", async () => (await readProtectionState()) === "off");
       const tabId = await openPage(LISTED_URL);
       await saveScreenshot("popup-off", await waitForToolbar(LISTED_URL, "?", /not reachable.*Protection is off/));
       // Headless Firefox displays no notification.
@@ -334,10 +361,10 @@ describe("faults", () => {
       await browser.openTab("https://unlisted.test/");
       await browser.closeTab(await waitForWarning("refused", /not reachable/));
       expectNoRequest("unlisted.test");
-      proxy.agentPath = cluster.socketPath;
+      proxy.startServer();
       assert.equal(await waitForWarning("listed"), tabId);
     } finally {
-      proxy.agentPath = cluster.socketPath;
+      proxy.startServer();
       await setPreference(false);
     }
   });

@@ -100,8 +100,13 @@ export class AgentProxy {
   #delayedWrites;
 
   constructor(path, agentPath) {
-    this.agentPath = agentPath;
-    this.server = net.createServer((relay) => this.#forwardConnection(relay)).listen(path);
+    [this.path, this.agentPath] = [path, agentPath];
+    this.server = net.createServer((relay) => this.#forwardConnection(relay));
+    this.startServer();
+  }
+
+  startServer() {
+    if (!this.server.listening) this.server.listen(this.path);
   }
 
   #forwardConnection(relay) {

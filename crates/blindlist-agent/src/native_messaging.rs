@@ -1,7 +1,8 @@
 //! The relay between a browser's native messaging and the agent's Unix socket.
 //!
 //! Both carry the messages of [`blindlist_api::agent_api`]; a frame of the browser has its size and an array of them.
-//! The relay adds the event `silence`. It measures that at the socket, where the browser's own delays do not count.
+//! The relay adds the events `connected` and `silence`. It measures the latter at the socket, where the browser's own
+//! delays do not count.
 
 use std::io::{self, BufRead, BufReader, Read, Write};
 use std::net::{IpAddr, Shutdown};
@@ -76,22 +77,30 @@ enum ExtensionMessage {
     Command(Command),
 }
 
-/// Relays between the standard streams and `api_socket` until either side closes.
+/// Relays between the standard streams and `api_socket`. The last event is an `error`, and the browser then closes.
 pub fn relay_messages(api_socket: &Path) -> io::Result<()> {
     let mut output = io::stdout().lock();
-    let result = connect_socket(api_socket).and_then(|stream| {
-        let pending_work = Arc::new(PendingWork::default());
-        let (request_stream, request_work) = (stream.try_clone()?, Arc::clone(&pending_work));
-        thread::Builder::new().name("requests".into()).spawn(move || {
-            // The shutdown ends the other direction, and the extension refuses its unanswered checks.
-            let _ = relay_requests(io::stdin().lock(), &request_stream, &request_work);
-            request_stream.shutdown(Shutdown::Both)
-        })?;
-        relay_events(&stream, &mut output, &pending_work)
-    });
-    result.or_else(|error| {
-        write_frame(&mut output, &[Event::Error { message: format!("the agent is not running: {error}") }])
-    })
+    let message = match connect_socket(api_socket).map(|stream| relay_connection(&stream, &mut output)) {
+        Err(error) => format!("the agent is not running: {error}"),
+        Ok(Err(error)) => format!("the connection to the agent has failed: {error}"),
+        Ok(Ok(())) => "the agent has closed the connection".to_owned(),
+    };
+    // Ignore the error: the browser has closed the port.
+    let _ = write_frame(&mut output, &[Event::Error { message }]);
+    // A browser whose write fails discards the unread events. Without `connected`, the extension would release requests.
+    io::copy(&mut io::stdin(), &mut io::sink()).map(drop)
+}
+
+fn relay_connection(stream: &UnixStream, mut output: impl Write) -> io::Result<()> {
+    write_frame(&mut output, &[json!({"event": "connected"})])?;
+    let pending_work = Arc::new(PendingWork::default());
+    let (request_stream, request_work) = (stream.try_clone()?, Arc::clone(&pending_work));
+    // The end of either direction shuts the socket down, which ends the other.
+    thread::Builder::new().name("requests".into()).spawn(move || {
+        let _ = relay_requests(io::stdin().lock(), &request_stream, &request_work);
+        request_stream.shutdown(Shutdown::Both)
+    })?;
+    relay_events(stream, output, &pending_work).and(stream.shutdown(Shutdown::Both))
 }
 
 fn relay_requests(mut input: impl BufRead, mut stream: &UnixStream, pending_work: &PendingWork) -> io::Result<()> {
