@@ -62,6 +62,7 @@ A bug file is listed under the decision that it concerns, or under the one that 
 - [How a lane chooses what to send](link-lane.md)
 - [Paced links](paced-links.md)
 - [The UDP driver: batching, wake-ups and priorities](runtime-driver.md)
+- [What moves a client's send times](send-times.md)
 - [The slot rate of a frontend and of a worker's links](link-throughput.md)
 - [A fleet client's bytes](client-bytes.md)
 - [What survives a change of network](link-identity.md)

@@ -69,9 +69,11 @@ real-time priority as its own, so that it cannot preempt them.
 - The servers now have two other CPUs. The workload and the limit are unchanged, and the idle count, which the limit multiplies, is lower.
 - On a0def54, which has [bug 405](bug-405-demand-delays-requests.md), it now fails with 34 late requests against 0. With the earlier layout it passed there, with 0 against 1. Each ran once.
 
-**Open: without real-time priority, CPU load shows in the send times.** With the sending thread at normal priority on two saturated CPUs, the 90th percentile of a request's offset
+It [failed once more](send-times.md), when the hypervisor withheld the agent's CPUs.
+
+**Without real-time priority, CPU load shows in the send times.** With the sending thread at normal priority on two saturated CPUs, the 90th percentile of a request's offset
 in its tick rose by 1.1 to 1.7 ms in the busy phases, and by 1.9 to 2.0 ms with cached checks. With real-time priority it moved by under 0.1 ms. The systemd unit grants that priority,
-but a library client does not ask for it. This is one run of each, with other processes on the CPUs.
+but a library client does not ask for it. This is one run of each, with other processes on the CPUs. [A short time slice](send-times.md#a-client-without-real-time-priority) has since reduced it.
 
 ## Changed checks
 

@@ -3,7 +3,7 @@
 
 Once a second, each of 60 connections sends 1,000 checks of one URL, which is within the documented limits. The script
 compares the requests' times with those of the same agent while it is idle. --control sends as many checks of a URL that
-is in the cache, which loads the machine alike.
+is in the cache, which loads the machine alike. The time in which the machine withholds the agent's CPUs does not count.
 """
 
 import collections
@@ -15,6 +15,7 @@ import time
 import numpy
 
 from harness.capture import read_client_packets
+from harness.cpu_stalls import StallRecorder
 from harness.recording.deployment import Deployment
 from harness.scenario import IS_CONTROL, run_scenario
 
@@ -47,6 +48,7 @@ def test_scenario():
                 remaining_count -= key.fileobj.recv(1 << 20).count(b"\n")
 
     run_round(0, 1)
+    stalls = StallRecorder(cpus[:2])
     phases = []
     for name in ("idle", "busy", "idle", "busy"):
         start_time = time.time()
@@ -56,6 +58,7 @@ def test_scenario():
                 run_round(0 if IS_CONTROL else int(round_time) % 1000 + 1, CHECK_COUNT)
             time.sleep(max(0, round_time + 1 - time.time()))
         phases.append((name, start_time, time.time()))
+    stalls.finish()
     deployment.stop_captures()
     max_lateness_microseconds = deployment.get_status("agent")["traffic"]["max_lateness_microseconds"]
     # The nodes have real-time priority, and would leave the analysis little CPU time.
@@ -73,11 +76,17 @@ def test_scenario():
     # A request leaves within an eighth of the tick, and at most 20 ms. Another 4 ms allow for the machine.
     limit, late_counts = min(tick / 8, 0.02) + 0.004, collections.Counter()
     for name, start_time, end_time in phases:
-        gaps = numpy.diff(times[(times > start_time) & (times < end_time)])
-        late_count = int((gaps > tick + limit).sum())
+        phase_times = times[(times > start_time) & (times < end_time)]
+        gaps = numpy.diff(phase_times)
+        long_gaps = [(start, gap) for start, gap in zip(phase_times[:-1], gaps, strict=True) if gap > tick + limit]
+        late_count = sum(
+            gap - stalls.get_stalled_seconds(start, start + gap) > tick + limit for start, gap in long_gaps
+        )
         late_counts[name] += late_count
         print(
-            f"{name}: {len(gaps) + 1} requests in {(end_time - start_time) / tick:.0f} ticks, {late_count} late, longest gap {gaps.max() * 1e3:.0f} ms at a tick of {tick * 1e3:.0f} ms"
+            f"{name}: {len(phase_times)} requests in {(end_time - start_time) / tick:.0f} ticks of {tick * 1e3:.0f} ms, "
+            f"{len(long_gaps)} long gaps of up to {gaps.max() * 1e3:.0f} ms, {late_count} of them beyond the CPUs' stalls, "
+            f"which took {stalls.get_stalled_seconds(start_time, end_time) * 1e3:.0f} ms"
         )
     print("the agent's max_lateness_microseconds:", max_lateness_microseconds)
     return late_counts["busy"] > 3 * late_counts["idle"] + 5

@@ -6,8 +6,6 @@
 //! Without features it has only those traits and portable helpers. `system` adds what a client needs of Windows, macOS, Linux, Android or
 //! iOS, and `server` adds the batching driver, the disk and the executor of Linux.
 
-#![forbid(unsafe_code)]
-
 #[cfg(feature = "system")]
 mod clock;
 mod disk;
@@ -54,7 +52,7 @@ pub use {
     clock::read_clock,
     driver_state::{DriverCounters, PartitionSwitch},
     page_cache::read_page_cache,
-    priority::{lower_thread_priority, pin_thread_to_next_cpu, raise_thread_priority},
+    priority::{lower_thread_priority, pin_thread_to_next_cpu, raise_thread_priority, shorten_time_slice},
     socket_driver::{DriverWaker, SocketDriver, Wakeup, create_network_poller, find_local_address},
     stream::{ClientStream, HttpProxy},
 };

@@ -32,6 +32,36 @@ pub fn raise_thread_priority() -> bool {
     false
 }
 
+/// Asks for the shortest time slice, with which a waking thread preempts normal threads from Linux 6.12 on.
+///
+/// It needs no privilege, and gives the thread no more CPU time (journal/send-times.md).
+pub fn shorten_time_slice() {
+    #[cfg(target_os = "linux")]
+    if let Some(attributes) = read_scheduling_attributes() {
+        let attributes = libc::sched_attr { sched_runtime: MIN_SLICE_NANOSECONDS, ..attributes };
+        #[allow(unsafe_code, reason = "sched_setattr has no safe wrapper")]
+        // SAFETY: the call reads `attributes.size` bytes, which `sched_getattr` has limited to the size of the type.
+        unsafe {
+            libc::syscall(libc::SYS_sched_setattr, 0, &raw const attributes, 0);
+        }
+    }
+}
+
+#[cfg(target_os = "linux")]
+const MIN_SLICE_NANOSECONDS: u64 = 100_000;
+
+/// Returns the attributes of the calling thread, unless a sandbox refuses the call.
+#[cfg(target_os = "linux")]
+#[allow(unsafe_code, reason = "sched_getattr has no safe wrapper")]
+fn read_scheduling_attributes() -> Option<libc::sched_attr> {
+    // SAFETY: zero is valid for every field, and the call writes at most the given size.
+    unsafe {
+        let mut attributes: libc::sched_attr = std::mem::zeroed();
+        let status = libc::syscall(libc::SYS_sched_getattr, 0, &raw mut attributes, size_of::<libc::sched_attr>(), 0);
+        (status == 0).then_some(attributes)
+    }
+}
+
 /// Binds the calling thread to one of the process's CPUs, another one in each call, unless a quota limits the process.
 ///
 /// After each preemption the scheduler would otherwise leave two busy threads on one CPU for a while, and another idle.
@@ -48,6 +78,24 @@ pub fn pin_thread_to_next_cpu() {
             let mut set = CpuSet::new();
             set.set(cpus[CALL_COUNT.fetch_add(1, Ordering::Relaxed) % cpus.len()]);
             let _ = sched_setaffinity(None, &set);
+        }
+    }
+}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn short_time_slice_keeps_the_policy_and_the_nice_value() {
+        lower_thread_priority();
+        let before = read_scheduling_attributes().unwrap();
+        shorten_time_slice();
+        let after = read_scheduling_attributes().unwrap();
+        assert_eq!((after.sched_policy, after.sched_nice), (before.sched_policy, before.sched_nice));
+        // Linux has no slice to report before 6.12, and none to set for the idle policy.
+        if before.sched_runtime > 0 && before.sched_policy == libc::SCHED_OTHER as u32 {
+            assert_eq!(after.sched_runtime, MIN_SLICE_NANOSECONDS);
         }
     }
 }

@@ -6,7 +6,9 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread::{self, JoinHandle};
 
-use blindlist_runtime::{DriverCounters, PartitionSwitch, SocketDriver, Wakeup, raise_thread_priority, read_clock};
+use blindlist_runtime::{
+    DriverCounters, PartitionSwitch, SocketDriver, Wakeup, raise_thread_priority, read_clock, shorten_time_slice,
+};
 
 use super::transport::TransportNode;
 use crate::ClientNode;
@@ -50,6 +52,7 @@ impl LinkTask {
 
     pub fn spawn_thread(self) -> io::Result<JoinHandle<()>> {
         thread::Builder::new().name("blindlist-link".into()).spawn(move || {
+            shorten_time_slice();
             if self.has_realtime_priority {
                 raise_thread_priority();
             }
