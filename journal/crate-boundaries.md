@@ -18,6 +18,8 @@ There is no lint. The script has 60 lines and parses Rust with regular expressio
 
 Five implementations became `replace_file_with`, for paths, and `Disk::save_file`, for a node's directory. The second is written in the operations of the trait, so that the simulator can crash between them.
 Putting the first on `Disk` would need UTF-8 names and a directory handle, which the client lacks on Windows. The client now also syncs its directory.
+Both now pass their four operations to `replace_atomically`, which alone has the order and the cleanup. `save_file` so also removes its temporary file after a failed rename, and `cluster.toml` no longer has a rename of its own.
+The one other rename after a write finishes a client's snapshot download. That file is resumed across processes and verified when it is opened, so it is neither written in one call nor synced.
 
 ## Names
 

@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
 use blindlist_api::ProcessName;
-use blindlist_deploy::config::write_toml;
+use blindlist_deploy::config::replace_toml;
 use serde::{Deserialize, Serialize};
 
 use crate::ClusterError;
@@ -88,13 +88,13 @@ impl ClusterLayout {
     /// Makes `cluster.toml` appear whole.
     pub fn finish_creation(&self, file: &ClusterFile) -> Result<(), ClusterError> {
         let (marker, path) = (self.root.join(CREATION_MARKER), self.get_cluster_file());
-        let temporary_path = marker.join("cluster.toml");
-        write_toml(&temporary_path, file)?;
         // The creation has moved files into it.
         let public = self.root.join("public");
         File::open(&public).and_then(|directory| directory.sync_all()).map_err(wrap_file_error("write", &public))?;
-        let result = fs::rename(temporary_path, &path).and_then(|()| fs::remove_dir_all(marker));
-        result.and_then(|()| File::open(&self.root)?.sync_all()).map_err(wrap_file_error("write", &path))
+        replace_toml(&path, file)?;
+        fs::remove_dir_all(marker)
+            .and_then(|()| File::open(&self.root)?.sync_all())
+            .map_err(wrap_file_error("write", &path))
     }
 
     /// Undoes a failed creation as far as possible. The caller reports the error of the creation.

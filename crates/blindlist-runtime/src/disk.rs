@@ -3,6 +3,8 @@
 use std::io;
 use std::sync::Arc;
 
+use crate::file_replacement::replace_atomically;
+
 /// Immutable shared bytes.
 pub type Bytes = Arc<dyn AsRef<[u8]> + Send + Sync>;
 
@@ -43,13 +45,11 @@ pub trait Disk: Send + Sync {
     /// Replaces the file `name` atomically and durably with the concatenation of `parts`.
     fn save_file(&self, name: &str, parts: &[&[u8]]) -> io::Result<()> {
         let temporary_name = format!("{name}.tmp");
-        let result = self.write_synced_file(&temporary_name, parts);
-        if result.is_err() {
-            // Frees the space of a partial file on a full disk. The first error is the one to report.
-            let _ = self.remove_file(&temporary_name);
-            return result;
-        }
-        self.rename_file(&temporary_name, name)?;
-        self.sync_directory()
+        replace_atomically(
+            || self.write_synced_file(&temporary_name, parts),
+            || self.rename_file(&temporary_name, name),
+            || self.remove_file(&temporary_name),
+            || self.sync_directory(),
+        )
     }
 }
