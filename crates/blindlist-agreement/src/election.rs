@@ -58,6 +58,12 @@ impl View {
         self.has_both_quorums(|store| self.is_voter(store))
     }
 
+    /// Returns whether a quorum of some operator has another `publisher_count`, so that it cannot elect the receiver.
+    pub fn has_other_publisher_count(&self) -> bool {
+        let is_other = |store: &Report| store.publisher_count != self.publisher_count;
+        Operator::BOTH.into_iter().any(|operator| self.find_quorum(operator, is_other).is_some())
+    }
+
     /// Returns whether a quorum of some operator hears no working publisher with `known_epoch` or a higher one.
     pub fn lacks_leader(&self, known_epoch: u64) -> bool {
         let is_silent = |store: &Report| !store.has_leader || store.state.promise < known_epoch;

@@ -93,6 +93,8 @@ pub enum NotReadyCause {
     DiskStalled,
     #[strum(to_string = "neither leads nor follows a leading publisher")]
     NotLeader,
+    #[strum(to_string = "cannot be elected, because the stores have another publisher_count")]
+    OtherPublisherCount,
     #[strum(to_string = "does not vouch")]
     NotVouching,
     #[strum(to_string = "too few workers are usable")]

@@ -7,6 +7,7 @@ use blindlist_server::PublisherStatus;
 pub fn get_publisher_health(status: &PublisherStatus) -> Health {
     let requirements = [
         (!status.is_disk_stalled, NotReadyCause::DiskStalled),
+        (status.is_leader || !status.has_other_publisher_count, NotReadyCause::OtherPublisherCount),
         (status.is_leader || status.is_following, NotReadyCause::NotLeader),
         (status.saved_version.is_some() && (status.is_leader || !status.is_lagging), NotReadyCause::CatchingUp),
         (!status.is_filter_directory_unusable, NotReadyCause::FilterDirectoryUnusable),

@@ -20,6 +20,9 @@ pub struct PublisherStatus {
     pub is_following: bool,
     /// Whether it has not held the stores' newest version since its start or for 30 s, so that it cannot take over.
     pub is_lagging: bool,
+    /// Whether the stores of an operator have another `publisher_count`, so that it cannot be elected.
+    #[serde(default)]
+    pub has_other_publisher_count: bool,
     /// The epoch of this process, while it leads or is a candidate.
     pub epoch: Option<u64>,
     /// The newest saved version that the publisher holds.
@@ -46,6 +49,7 @@ impl Publisher {
             is_leader: self.get_leader_epoch().is_some(),
             is_following: self.is_following(),
             is_lagging: self.caught_up_time.is_none_or(|time| now.time - time >= MAX_LAG),
+            has_other_publisher_count: self.replica.peers().create_view(now, true).has_other_publisher_count(),
             epoch: self.get_epoch(),
             saved_version: Some(self.replica.get_saved_number()).filter(|&number| number > 0),
             pending_publication_count: self.queue.len() + active_count,

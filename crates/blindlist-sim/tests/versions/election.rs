@@ -103,6 +103,19 @@ fn publisher_with_another_count_is_elected_only_once_the_stores_have_it() {
 }
 
 #[test]
+fn standby_is_not_ready_while_its_publisher_count_differs_from_that_of_the_stores() {
+    let (mut cluster, standby) = (start_with_standbys(3, 8), PUBLISHERS[1]);
+    let publishers = cluster.deployment.borrow().replication.publishers.clone();
+    for (publisher_count, expected) in [(2, Some(NotReadyCause::OtherPublisherCount)), (3, None)] {
+        cluster.crash_hosts(&[standby]);
+        cluster.deployment.borrow_mut().replication.publishers = publishers[..publisher_count].to_vec();
+        start_followers(&mut cluster, &[standby]);
+        cluster.run_for(SECOND);
+        assert_eq!(get_publisher_health(&cluster.get_publisher_status(standby).unwrap()).cause, expected);
+    }
+}
+
+#[test]
 fn standby_reports_a_lag_until_it_has_caught_up_and_not_during_ordinary_versions() {
     let (mut cluster, standby) = (start_with_standbys(2, 7), PUBLISHERS[1]);
     let get_status = |cluster: &Cluster| cluster.get_publisher_status(standby).unwrap();
