@@ -14,8 +14,8 @@ beside it. Without that file, it exits if the table's manifest names another gen
 
 **Cost.** One small file. The first start without it reads one slice twice.
 
-**Open.** A directory that only an earlier release has used is still replaced if its deployment differs in nothing but the root keys. Its files have an unsigned
+**Limit.** A directory that only an earlier release has used is still replaced if its deployment differs in nothing but the root keys. Its files have an unsigned
 manifest, which names the generation but no key. Root keys enter only as the key of the checksum, and so do the worker's index and coding. The files therefore
 equal those of the worker's own deployment with a damaged checksum or from another layout, which it must replace. The stores cannot tell either, because
 retention or a restore may have removed that version. The table is a cache that its own stores supply again
-(`known_issue_117_worker_keeps_a_foreign_table_of_a_release_without_owner_files`).
+(`worker_replaces_a_table_without_an_owner_file_that_differs_only_in_the_root_keys`, formerly an expected failure).

@@ -211,7 +211,8 @@ fn reload_adds_and_removes_cells() {
 }
 
 /// Starts a worker on the files, except `owner`, of a deployment with other root keys and `generation_number`.
-fn start_on_foreign_table(generation_number: u32) {
+/// Returns the names of its first slices afterwards, those of its own deployment, and those of the other.
+fn start_on_foreign_table(generation_number: u32) -> [Vec<String>; 3] {
     let [(mut cluster, worker), (other, _)] = [(20, 1), (21, generation_number)].map(|(seed, number)| {
         let mut spec = create_spec();
         (spec.settings.worker_lane_bytes, spec.generation.number) = (55_000, number);
@@ -223,21 +224,25 @@ fn start_on_foreign_table(generation_number: u32) {
     });
     let mut image = other.world.get_disk(worker).get_image();
     image.remove("owner").unwrap();
+    let own_names = cluster.list_file_names(worker, ".slice0");
     cluster.crash_hosts(&[worker]);
     cluster.world.get_disk(worker).restore_image(&image);
     cluster.start_hosts(&[worker]);
     cluster.run_for(TIMEOUT);
-    let [actual, expected] = [cluster, other].map(|cluster| cluster.list_file_names(worker, ".slice0"));
-    assert_eq!(actual, expected, "the worker has replaced the other deployment's table");
+    let [actual, foreign_names] = [cluster, other].map(|cluster| cluster.list_file_names(worker, ".slice0"));
+    assert_ne!(own_names, foreign_names);
+    [actual, own_names, foreign_names]
 }
 
 #[test]
 fn worker_keeps_another_generations_table_of_a_release_without_owner_files() {
-    start_on_foreign_table(2);
+    let [actual, _, foreign_names] = start_on_foreign_table(2);
+    assert_eq!(actual, foreign_names);
 }
 
+/// The limit of the threat model: without `owner`, such a table equals a damaged one of the worker's own deployment.
 #[test]
-#[should_panic(expected = "the worker has replaced the other deployment's table")]
-fn known_issue_117_worker_keeps_a_foreign_table_of_a_release_without_owner_files() {
-    start_on_foreign_table(1);
+fn worker_replaces_a_table_without_an_owner_file_that_differs_only_in_the_root_keys() {
+    let [actual, own_names, _] = start_on_foreign_table(1);
+    assert_eq!(actual, own_names);
 }
