@@ -119,7 +119,8 @@ impl LocalCluster {
     fn read_pool_topology(&self, operator: Operator) -> Result<Topology, ClusterError> {
         if self.file.processes.iter().any(|entry| entry.host.is_some()) {
             return Err(ClusterError::InvalidRequest(
-                "a cluster with a placement has a fixed set of machines; use a site".into(),
+                "a cluster with a placement has a fixed set of machines; to change them, deploy it with `blindlist init` \
+                 and run `init add-machine` or `init remove-machine`".into(),
             ));
         }
         Ok(read_toml(&self.get_topology_file(operator))?)
