@@ -42,6 +42,8 @@ change time with the start of the term.
 
 ## Files that precede a term
 
+[The last importer](feeds-after-takeover.md#the-last-importer) has replaced the design of this section.
+
 That comparison alone lost a file that was delivered after the leader's last poll: it stayed `outdated` until its next change.
 
 | Option | Result |

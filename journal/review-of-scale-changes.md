@@ -12,7 +12,7 @@ Both let a successor import an old copy of a feed, and each test failed without 
 | The leader imports `A, B, A`, and the successor's host still has `B` | [The stamp names what a revert has reverted](publisher-election.md#files-that-precede-a-term) | `successor_whose_host_has_missed_a_revert_…` |
 | A file cannot be inspected in the first listing of a term, as on a share that is mounted late | It is classified at its first successful listing | `successor_ignores_an_old_copy_that_was_inaccessible_…` |
 
-The model in `file_model.rs` had the first bug too, because it restates the rule and not the promise. It has the new rule now.
+The model in `file_model.rs` had the first bug too, because it restates the rule and not the promise. [The last importer](feeds-after-takeover.md#the-last-importer) has since replaced both fixes, and has ended three further findings: a standby without `feed_directory` led for good, two refused files moved the leadership at every poll, and `tests/versions/feeds.rs` had a real timeout of 10 s.
 
 The extension's `#handleStatus` counted unsolicited statuses as heartbeats, and could release a check that the agent had not read. That is [fixed, with a test](holding-requests.md#hostile-pages-with-a-faulty-agent).
 
@@ -23,9 +23,6 @@ These come from reading, and have no test.
 | Where | Sequence | Effect |
 |---|---|---|
 | `count_due_slots` of `load` | It rounds each session's due ticks down, and `on_time_share` divides by the ended slots | In 180 s with a tick of 30 s, a session can skip one tick unnoticed. Compare `on_time` with the sessions times the ticks |
-| A stalled leader | One listing takes over 10 s, and a standby has no `feed_directory` | That standby leads for good, and reports every watched feed as `missing` |
-| `take_over_inherited_files` | Two files are both refused, and each of two hosts knows the order of one | The leadership moves at every poll |
-| `tests/versions/feeds.rs` | It runs on idle time in CI, and a listing has a real timeout of 10 s | It fails if its thread gets no CPU for that long |
 
 ## Changed tests
 

@@ -8,7 +8,8 @@ use std::fmt;
 use blindlist_table::{Metadata, write_metadata_entry};
 use serde::{Deserialize, Serialize};
 
-use crate::feed_state::{FeedState, FileDigest, ImportStamp, PublishedSettings};
+use crate::feed_files::SETTINGS_FILE_NAME;
+use crate::feed_state::{FeedState, ImportStamp, PublishedSettings};
 use crate::migration::read_earlier_feeds;
 use crate::reserved_keys::{FORMAT_FLAG, ReservedKey, create_reserved_key};
 use crate::{Hash, SourceError};
@@ -89,8 +90,6 @@ pub(crate) struct Catalog {
     pub expiry: ExpiryTimes,
     /// Whether every edit is refused, so that an export stays complete.
     pub is_frozen: bool,
-    /// The watched files that the leader cannot tell from old copies.
-    pub inherited_files: BTreeMap<String, FileDigest>,
 }
 
 impl Catalog {
@@ -115,7 +114,6 @@ impl Catalog {
             has_replacement: ReservedKey::HasReplacement.read_value(metadata)?,
             has_domain_list: ReservedKey::HasDomainList.read_value(metadata)?,
             expiry: ReservedKey::Expiry.read_value(metadata)?,
-            inherited_files: ReservedKey::InheritedFiles.read_value(metadata)?,
             is_frozen: ReservedKey::IsFrozen.read_value(metadata)?,
             exceptions: ReservedKey::Exceptions.read_value(metadata)?,
             exception_overrides: ReservedKey::ExceptionOverrides.read_value(metadata)?,
@@ -132,7 +130,6 @@ impl Catalog {
             ReservedKey::HasReplacement.encode_value(&self.has_replacement),
             ReservedKey::HasDomainList.encode_value(&self.has_domain_list),
             ReservedKey::Expiry.encode_value(&self.expiry),
-            ReservedKey::InheritedFiles.encode_value(&self.inherited_files),
             ReservedKey::IsFrozen.encode_value(&self.is_frozen),
             ReservedKey::Feeds.encode_value(&self.feeds),
             ReservedKey::RemovedFeeds.encode_value(&self.removed_feeds),
@@ -146,6 +143,13 @@ impl Catalog {
                 write_metadata_entry(output, &key, value);
             }
         }
+    }
+
+    /// Returns the stamp of the last import of `name`, which is a feed or the settings.
+    pub fn get_stamp(&self, name: &str) -> ImportStamp {
+        let settings_stamp = (name == SETTINGS_FILE_NAME).then_some(&self.settings.stamp);
+        let feed_stamp = self.feeds.get(name).map(|feed| &feed.stamp).or(self.removed_feeds.get(name));
+        settings_stamp.or(feed_stamp).copied().unwrap_or_default()
     }
 
     pub fn find_feed_name(&self, feed_id: u32) -> Option<&str> {

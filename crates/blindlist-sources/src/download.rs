@@ -34,6 +34,8 @@ pub(crate) fn compute_url_digest(name: &str, url: &str) -> String {
 pub(crate) struct DownloadState {
     /// When the next request is due, in Unix seconds.
     due_time: u64,
+    /// The publisher's term during which the server has last sent or confirmed the file.
+    pub term_start: Option<Duration>,
     /// The headers of a conditional request for the file.
     conditions: Vec<(HeaderName, HeaderValue)>,
     /// The file, if its response has marked its end. One that only closes its connection may be truncated.
@@ -60,14 +62,23 @@ impl Downloader {
     }
 
     /// Requests each of `downloads` that is due, concurrently, and deletes all other files. Returns whether any was due.
-    pub fn run_downloads(&self, downloads: &BTreeMap<String, DownloadSettings>, unix_seconds: u64) -> bool {
+    /// A new `term_start` makes all due.
+    pub fn run_downloads(
+        &self,
+        downloads: &BTreeMap<String, DownloadSettings>,
+        term_start: Option<Duration>,
+        unix_seconds: u64,
+    ) -> bool {
         lock(&self.states).retain(|digest, _| downloads.contains_key(digest));
         for entry in fs::read_dir(&self.directory).into_iter().flatten().flatten() {
             if !entry.file_name().to_str().is_some_and(|name| downloads.contains_key(name)) {
                 let _ = fs::remove_file(entry.path());
             }
         }
-        let is_due = |(digest, _): &(&String, _)| self.find_download(digest).1.due_time <= unix_seconds;
+        let is_due = |(digest, _): &(&String, _)| {
+            let state = self.find_download(digest).1;
+            state.due_time <= unix_seconds || (term_start.is_some() && term_start != state.term_start)
+        };
         let due_downloads: Vec<_> = downloads.iter().filter(is_due).collect();
         thread::scope(|scope| {
             for &(digest, settings) in &due_downloads {
@@ -77,6 +88,7 @@ impl Downloader {
                     // The next poll repeats a failed request.
                     if state.error.is_none() {
                         state.due_time = unix_seconds.saturating_add(settings.interval.as_secs());
+                        state.term_start = term_start;
                     }
                     lock(&self.states).insert(digest.clone(), state);
                 });

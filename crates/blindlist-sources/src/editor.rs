@@ -71,10 +71,7 @@ pub trait VersionWriter: Send + Sync {
     fn submit_query(&self, query: Query);
 
     /// Returns the Unix time since which the node has been the leader or a candidate, or `None` while it is a standby.
-    /// The default stands for the first reading of the feed directory.
-    fn get_term_start(&self) -> Option<Duration> {
-        Some(Duration::MAX)
-    }
+    fn get_term_start(&self) -> Option<Duration>;
 
     /// Tells the node whether the feed directory has stopped responding, so that it leaves the leadership to another.
     fn set_input_stalled(&self, _is_stalled: bool) {}

@@ -9,11 +9,10 @@ use std::{fs, io};
 use blindlist_feed::{ImportOptions, RefusalReason, import_files};
 
 use crate::download::{Downloader, compute_url_digest};
-use crate::feed_files::{DirectoryListing, FeedFile, METADATA_TIMEOUT, READ_TIMEOUT, SETTINGS_FILE_NAME, is_feed_name};
+use crate::feed_files::{DirectoryListing, FeedFile, SETTINGS_FILE_NAME, is_feed_name};
 use crate::feed_settings::{WatchedSettings, create_settings_error, parse_settings};
 use crate::feed_state::ImportStamp;
 use crate::file_access::FileAccess;
-use crate::file_history::FileHistory;
 use crate::{Contents, ParsedFile};
 
 /// Raising it makes publishers parse every file again, after a change to what an import yields.
@@ -31,60 +30,56 @@ pub(crate) struct FileRefusal {
     pub is_permanent: bool,
 }
 
+/// How long a [`FeedDirectory`] waits for its files.
+#[derive(Clone, Copy)]
+pub struct FileTiming {
+    /// A file is used once it has been unchanged for this long.
+    pub debounce_interval: Duration,
+    /// The longest wait for a directory listing or a file's metadata.
+    pub metadata_timeout: Duration,
+    /// The longest time for which an import may read nothing. It sorts its entries after the last read.
+    pub read_timeout: Duration,
+}
+
+impl FileTiming {
+    /// With these, no result depends on elapsed time.
+    pub const UNTIMED: Self =
+        Self { debounce_interval: Duration::ZERO, metadata_timeout: Duration::MAX, read_timeout: Duration::MAX };
+}
+
 /// A watched directory, and how its files are imported.
 pub struct FeedDirectory {
     path: Option<PathBuf>,
     options: ImportOptions,
-    publisher_id: u64,
+    pub(crate) publisher_id: u64,
     format_1_state: String,
-    debounce_interval: Duration,
+    timing: FileTiming,
     access: FileAccess,
     downloader: Downloader,
-    pub(crate) history: FileHistory,
 }
 
 impl FeedDirectory {
-    /// A file is used once it has been unchanged for `debounce_interval`. `data_directory` is the publisher's, and
-    /// `publisher_id` is the same for each process that runs on it.
+    /// `data_directory` is the publisher's, and `publisher_id` is the same for each process that runs on it.
     pub fn new(
         path: Option<PathBuf>,
         options: ImportOptions,
         data_directory: &Path,
         publisher_id: u64,
-        debounce_interval: Duration,
+        timing: FileTiming,
     ) -> Self {
         let format_1_state = fs::read_to_string(data_directory.join(FORMAT_1_STATE_FILE_NAME)).unwrap_or_default();
         let downloader = Downloader::new(data_directory.join(DOWNLOAD_DIRECTORY_NAME));
-        Self {
-            path,
-            options,
-            publisher_id,
-            format_1_state,
-            debounce_interval,
-            access: FileAccess::default(),
-            downloader,
-            history: FileHistory::load(data_directory),
-        }
+        Self { path, options, publisher_id, format_1_state, timing, access: FileAccess::default(), downloader }
     }
 
     pub(crate) fn has_path(&self) -> bool {
         self.path.is_some()
     }
 
-    /// Returns the stamp of an import of `file` as `name` by this publisher.
-    pub(crate) fn create_stamp(&self, name: &str, file: &FeedFile) -> ImportStamp {
-        let (file_digest, reverted_digest) = self.history.find_digests(name, file).unzip();
-        ImportStamp {
-            modification_time: file.modification_time,
-            publisher_id: Some(self.publisher_id),
-            file_digest,
-            reverted_digest: reverted_digest.flatten(),
-        }
-    }
-
-    /// Returns the publisher of `stamp`, if it is known to be another one.
-    pub(crate) fn get_other_publisher(&self, stamp: &ImportStamp) -> Option<u64> {
-        stamp.publisher_id.filter(|id| *id != self.publisher_id)
+    /// Returns the stamp of an import of `file` by this publisher.
+    pub(crate) fn create_stamp(&self, file: &FeedFile) -> ImportStamp {
+        let (modification_time, file_identity) = (file.modification_time, file.identity);
+        ImportStamp { modification_time, publisher_id: Some(self.publisher_id), file_identity }
     }
 
     fn read_settings(path: &Path) -> io::Result<Option<(FeedFile, String)>> {
@@ -97,10 +92,9 @@ impl FeedDirectory {
         }
     }
 
-    /// Also records the files in the history.
     pub(crate) fn list_files(&self) -> io::Result<DirectoryListing> {
         let Some(path) = &self.path else { return Ok(DirectoryListing::default()) };
-        let (settings, entries) = self.access.run_operation(path, METADATA_TIMEOUT, |path, _| {
+        let (settings, entries) = self.access.run_operation(path, self.timing.metadata_timeout, |path, _| {
             let settings = Self::read_settings(&path.join(SETTINGS_FILE_NAME))?;
             io::Result::Ok((settings, fs::read_dir(path)?.collect::<io::Result<Vec<_>>>()?))
         })??;
@@ -109,33 +103,35 @@ impl FeedDirectory {
             let name = entry.file_name();
             let name = name.to_str().map_or_else(|| name.as_bytes().escape_ascii().to_string(), str::to_owned);
             if name != SETTINGS_FILE_NAME && is_feed_name(&name) {
-                let file =
-                    self.access.run_operation(&entry.path(), METADATA_TIMEOUT, |path, _| FeedFile::inspect(path));
+                let file = self
+                    .access
+                    .run_operation(&entry.path(), self.timing.metadata_timeout, |path, _| FeedFile::inspect(path));
                 files.extend(file.flatten().transpose().map(|file| (name, file)));
             }
         }
-        let listing = DirectoryListing { files, settings };
-        self.history.record_listing(&listing, &self.access);
-        Ok(listing)
+        Ok(DirectoryListing { files, settings, ..DirectoryListing::default() })
     }
 
     /// Downloads the feeds that are due, and returns whether there was one.
-    pub(crate) fn download_feeds(&self, unix_seconds: u64) -> io::Result<bool> {
+    pub(crate) fn download_feeds(&self, term_start: Option<Duration>, unix_seconds: u64) -> io::Result<bool> {
         let Some((_, text)) = self.list_files()?.settings else { return Ok(false) };
         let get_download = |(name, settings): (String, io::Result<WatchedSettings>)| {
             settings.ok()?.download.map(|download| (compute_url_digest(&name, &download.url), download))
         };
-        Ok(self
-            .downloader
-            .run_downloads(&parse_settings(&text)?.into_iter().filter_map(get_download).collect(), unix_seconds))
+        Ok(self.downloader.run_downloads(
+            &parse_settings(&text)?.into_iter().filter_map(get_download).collect(),
+            term_start,
+            unix_seconds,
+        ))
     }
 
-    /// Adds the file of each of `feeds` that has a URL to `listing`, and declares the whole ones complete. Returns the
-    /// faults of the failed downloads.
+    /// Adds the file of each of `feeds` that has a URL to `listing`, and declares the whole ones complete. A file is
+    /// initial until its server has answered in the term of `term_start`. Returns the faults of the failed downloads.
     pub(crate) fn add_downloads(
         &self,
         listing: &mut DirectoryListing,
         feeds: &mut BTreeMap<String, io::Result<WatchedSettings>>,
+        term_start: Option<Duration>,
     ) -> BTreeMap<String, String> {
         let mut faults = BTreeMap::new();
         for (name, settings) in feeds.iter_mut().filter_map(|(name, settings)| Some((name, settings.as_mut().ok()?))) {
@@ -147,7 +143,8 @@ impl FeedDirectory {
             let file = if listing.files.contains_key(name) {
                 Err(io::Error::other("it has both a `url` and a file in feed_directory; remove one"))
             } else {
-                let result = self.access.run_operation(&path, METADATA_TIMEOUT, |path, _| FeedFile::inspect(path));
+                let result =
+                    self.access.run_operation(&path, self.timing.metadata_timeout, |path, _| FeedFile::inspect(path));
                 result.and_then(|file| {
                     file.ok().flatten().ok_or(io::Error::other("this publisher has not downloaded it yet"))
                 })
@@ -156,14 +153,24 @@ impl FeedDirectory {
             settings.rules.is_complete |=
                 state.whole_file.is_some_and(|whole| file.as_ref().is_ok_and(|file| *file == whole));
             listing.files.insert(name.clone(), file);
+            listing
+                .initial_names
+                .extend((term_start.is_none() || term_start != state.term_start).then(|| name.clone()));
         }
         faults
     }
 
     /// Returns text that changes whenever an import of `file` may give another result.
     pub(crate) fn compute_fingerprint(&self, file: &FeedFile, settings: &WatchedSettings) -> String {
-        let inputs =
-            (env!("CARGO_PKG_VERSION"), IMPORT_REVISION, self.options.allow_public_suffixes, file.identity, settings);
+        // With `publisher_id`, a successor becomes the importer of a shared directory too.
+        let inputs = (
+            env!("CARGO_PKG_VERSION"),
+            IMPORT_REVISION,
+            self.options.allow_public_suffixes,
+            self.publisher_id,
+            file.identity,
+            settings,
+        );
         blake3::hash(format!("{inputs:?}").as_bytes()).to_string()
     }
 
@@ -180,7 +187,9 @@ impl FeedDirectory {
             .elapsed()
             .ok()
             .and_then(|now| now.checked_sub(Duration::new(seconds.max(0) as u64, nanoseconds as u32)));
-        std::thread::sleep(self.debounce_interval.saturating_sub(age.unwrap_or_default().max(listing_time.elapsed())));
+        std::thread::sleep(
+            self.timing.debounce_interval.saturating_sub(age.unwrap_or_default().max(listing_time.elapsed())),
+        );
     }
 
     /// Parses `file` at the time `unix_seconds` for a list with `max_records`, unless it has changed since it was listed.
@@ -194,9 +203,8 @@ impl FeedDirectory {
         let now = UNIX_EPOCH + Duration::from_secs(unix_seconds);
         let options =
             ImportOptions { settings: settings.import.clone(), allow_empty, max_records, now, ..self.options.clone() };
-        // The history may have a later file by the end of the import.
-        let (listed_file, stamp) = (file.clone(), self.create_stamp(name, file));
-        let result = self.access.run_operation(&file.path, READ_TIMEOUT, move |path, report_progress| {
+        let listed_file = file.clone();
+        let result = self.access.run_operation(&file.path, self.timing.read_timeout, move |path, report_progress| {
             let result = import_files(&[path.into()], &options, report_progress);
             if listed_file.is_unchanged() { Ok(result) } else { Err(io::Error::other("the file is being written")) }
         });
@@ -221,7 +229,7 @@ impl FeedDirectory {
         let next_change_time = import.next_change_time.and_then(|time| time.duration_since(UNIX_EPOCH).ok());
         let parsed = ParsedFile {
             fingerprint: self.compute_fingerprint(file, settings),
-            stamp,
+            stamp: self.create_stamp(file),
             rules: settings.rules,
             ending: summary.ending.clone(),
             cancelled_count: summary.cancelled_count,

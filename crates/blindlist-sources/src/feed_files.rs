@@ -1,23 +1,15 @@
 //! The files of a watched feed directory.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 use std::{fs, io};
 
-use crate::feed_state::FileTime;
+use crate::feed_state::{FileIdentity, FileTime};
 
 /// The file of the directory that has the settings of each feed.
 pub(crate) const SETTINGS_FILE_NAME: &str = "feeds.toml";
-/// The longest wait for a directory listing or a file's metadata.
-pub(crate) const METADATA_TIMEOUT: Duration = Duration::from_secs(10);
-
-/// The longest time for which an import may read nothing. It sorts its entries after the last read.
-pub(crate) const READ_TIMEOUT: Duration = Duration::from_secs(120);
-
-/// The inode, the size and the change time.
-pub(crate) type FileIdentity = (u64, u64, FileTime);
 
 /// A file as it was at one time.
 #[derive(Clone, PartialEq, Eq)]
@@ -34,8 +26,10 @@ impl FeedFile {
         Ok(metadata.is_file().then(|| Self::from_metadata(path, &metadata)))
     }
 
-    pub fn get_size(&self) -> u64 {
-        self.identity.1
+    /// Returns whether `other` differs at most in its change time, as after a `chmod` or a new link.
+    pub fn has_same_data(&self, other: &Self) -> bool {
+        let get_key = |file: &Self| (file.identity.0, file.identity.1, file.modification_time);
+        get_key(self) == get_key(other)
     }
 
     /// Returns whether its path still has this file.
@@ -62,6 +56,8 @@ pub(crate) struct DirectoryListing {
     pub files: BTreeMap<String, io::Result<FeedFile>>,
     /// [`SETTINGS_FILE_NAME`] and its text.
     pub settings: Option<(FeedFile, String)>,
+    /// The names whose files are from before the publisher's term.
+    pub initial_names: BTreeSet<String>,
 }
 
 impl DirectoryListing {

@@ -94,11 +94,6 @@ impl ImportStamp {
     pub(crate) fn advance_to(self, file: Self, unix_seconds: u64) -> Self {
         Self {
             modification_time: select_latest_time(self.modification_time, file.modification_time, unix_seconds),
-            // A successor that imports the same bytes may never have had the reverted ones.
-            reverted_digest: self
-                .reverted_digest
-                .filter(|_| self.file_digest == file.file_digest)
-                .or(file.reverted_digest),
             ..file
         }
     }
@@ -109,7 +104,7 @@ impl ImportStamp {
             Some("the file is older than the published one")
         } else {
             is_inherited
-                .then_some("the file precedes this publisher's takeover, and is not known to succeed the published one")
+                .then_some("the file precedes this publisher's takeover, and may be older than the published one")
         }
     }
 }

@@ -9,20 +9,18 @@ use crate::Hash;
 /// A modification time, in Unix seconds and nanoseconds.
 pub(crate) type FileTime = (i64, i64);
 
-/// The start of the BLAKE3 hash of a file's bytes.
-pub(crate) type FileDigest = [u8; 16];
+/// The inode, the size and the change time.
+pub(crate) type FileIdentity = (u64, u64, FileTime);
 
 /// When and where a watched file was last imported.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct ImportStamp {
     /// The latest modification time of an imported file.
     pub modification_time: FileTime,
-    /// The publisher that has imported the last one. Earlier releases have not recorded it.
+    /// The publisher that has imported the last one, or removed the feed. Earlier releases have not recorded it.
     pub publisher_id: Option<u64>,
-    /// That of the last one, unless it was downloaded or an earlier release has imported it.
-    pub file_digest: Option<FileDigest>,
-    /// If the last one has returned to earlier contents, that of the newest contents that it has thereby reverted.
-    pub reverted_digest: Option<FileDigest>,
+    /// The last one, on the host of that publisher.
+    pub file_identity: FileIdentity,
 }
 
 /// The last file of a feed of which nothing was held.

@@ -10,7 +10,7 @@ use crate::catalog::{Catalog, SourceId};
 use crate::contents::StatedEntry;
 use crate::entry::{Entry, Listing};
 use crate::feed_guard::{FeedDifference, Verdict};
-use crate::feed_state::{AppliedFile, FeedState, FileDigest, ImportStamp, PublishedSettings};
+use crate::feed_state::{AppliedFile, FeedState, ImportStamp, PublishedSettings};
 use crate::guard::{SizeChange, list_unterminated_hashes};
 use crate::reserved_keys::is_reserved_key;
 use crate::rewrite::{Effect, Item, Scope};
@@ -83,13 +83,14 @@ pub struct FeedBatch {
     /// Sorted by hash, and then by feed.
     records: Vec<FeedRecord>,
     pub(crate) settings: Option<PublishedSettings>,
-    pub(crate) inherited_files: Option<BTreeMap<String, FileDigest>>,
+    /// Becomes the importer of the removed feeds, so that their last importer does not restore them from its copy.
+    pub(crate) remover_id: Option<u64>,
 }
 
 impl FeedBatch {
     /// Returns whether the batch changes nothing.
     pub fn is_empty(&self) -> bool {
-        self.feeds.is_empty() && self.settings.is_none() && self.inherited_files.is_none()
+        self.feeds.is_empty() && self.settings.is_none()
     }
 
     /// Adds the feed `name` once. Its `contents` have no deletes, and are empty for `Remove`.
@@ -197,7 +198,6 @@ impl Sources<'_> {
         let (mut refusals, mut candidates) = (BTreeMap::new(), Vec::new());
         let mut catalog = self.catalog.clone();
         catalog.settings = batch.settings.as_ref().unwrap_or(&self.catalog.settings).clone();
-        catalog.inherited_files = batch.inherited_files.as_ref().unwrap_or(&self.catalog.inherited_files).clone();
         for (feed_index, ChangedFeed { name, action, .. }) in (0..).zip(&batch.feeds) {
             let mut candidate = Candidate { feed_index, difference: FeedDifference::default(), is_unchanged: false };
             if let FeedAction::Import(file) = action {
@@ -213,11 +213,12 @@ impl Sources<'_> {
                 };
                 if let Some(cause) = feed.find_outdated_cause(file, &candidate.difference, self.unix_seconds) {
                     refusals.insert(name.clone(), FeedRefusal::Outdated(cause));
-                    if !catalog.feeds.contains_key(name) {
-                        // The refusal outlasts the time in which other feeds name that publisher.
-                        let stamp = ImportStamp { publisher_id: file.predecessor_id, ..ImportStamp::default() };
-                        catalog.removed_feeds.entry(name.clone()).or_insert(stamp);
-                    }
+                    // The refusal outlasts the time in which other feeds name that publisher.
+                    let stamp = match catalog.feeds.get_mut(name) {
+                        Some(feed) => &mut feed.stamp,
+                        None => catalog.removed_feeds.entry(name.clone()).or_default(),
+                    };
+                    stamp.publisher_id = stamp.publisher_id.or(file.predecessor_id);
                     continue;
                 }
             }
@@ -319,9 +320,9 @@ impl Sources<'_> {
         let edits: Vec<_> = edits.collect();
         // Last, so that no new feed of this batch reuses the ID.
         for changed in selection.iter().map(get_feed).filter(|changed| matches!(changed.action, FeedAction::Remove)) {
-            catalog
-                .removed_feeds
-                .extend(catalog.feeds.remove_entry(&changed.name).map(|(name, feed)| (name, feed.stamp)));
+            if let Some((name, feed)) = catalog.feeds.remove_entry(&changed.name) {
+                catalog.removed_feeds.insert(name, ImportStamp { publisher_id: batch.remover_id, ..feed.stamp });
+            }
         }
         let feed_ids: Vec<_> = edits.iter().map(|edit| edit.feed_id).collect();
         let (records, scope) =

@@ -28,7 +28,6 @@ pub(crate) enum ReservedKey {
     HasDomainList = 15,
     Expiry = 16,
     IsFrozen = 17,
-    InheritedFiles = 18,
 }
 
 /// Returns the reserved key with the last byte `index`.

@@ -12,7 +12,8 @@ use blindlist_publisher::{RequestHandler, Submitter};
 use blindlist_runtime::{Random, SeededRandom};
 use blindlist_server::Publisher;
 use blindlist_sources::{
-    EditContext, Failure, FeedDirectory, FeedWatcher, ListEditor, Planner, PopularHosts, Query, VersionWriter,
+    EditContext, Failure, FeedDirectory, FeedWatcher, FileTiming, ListEditor, Planner, PopularHosts, Query,
+    VersionWriter,
 };
 use blindlist_url::hash_expression;
 use tempfile::TempDir;
@@ -56,7 +57,7 @@ impl Process {
         thread::spawn(write_versions);
         let (path, options) = (directory.path().join("feeds"), ImportOptions::new(ImportMode::Replace, 1));
         fs::create_dir_all(&path).unwrap();
-        let directory = FeedDirectory::new(Some(path), options, directory.path(), publisher_id, Duration::ZERO);
+        let directory = FeedDirectory::new(Some(path), options, directory.path(), publisher_id, FileTiming::UNTIMED);
         let watcher = Arc::new(FeedWatcher::new(directory, editor.clone()));
         let handler = Arc::new(RequestHandler { editor, submitter, watcher, has_feed_directory: true });
         Self { handler, exchange_requests: Box::new(exchange_requests), queries }
@@ -173,19 +174,37 @@ impl FeedCluster {
 }
 
 #[test]
-fn standby_imports_the_file_that_a_successor_cannot_tell_from_an_old_copy() {
-    let mut feeds = FeedCluster::start(1);
-    // The successor's host misses the imported file.
-    feeds.deliver_revision(&[0, 1, 2], 1);
-    feeds.poll_publishers(&[0, 2]);
-    feeds.deliver_revision(&[0, 1, 2], 2);
+fn file_that_precedes_a_takeover_waits_for_its_last_importer_or_for_the_next_delivery() {
+    for does_importer_return in [true, false] {
+        let mut feeds = FeedCluster::start(1);
+        feeds.deliver_revision(&[0, 1, 2], 1);
+        feeds.crash_leader();
+        feeds.poll_publishers(&[2, 1]);
+        assert_eq!((feeds.get_leader(), feeds.list_revisions()), (1, vec![0]));
+        let fault = feeds.processes[1].handler.watcher.get_report().feeds["feed"].fault.clone();
+        assert!(fault.as_ref().is_some_and(|fault| fault.starts_with("outdated")), "{fault:?}");
+        if !does_importer_return {
+            feeds.deliver_revision(&[0, 1, 2], 2);
+            feeds.poll_publishers(&[1]);
+        }
+        feeds.restart_publisher(0);
+        feeds.poll_publishers(&[0, 1, 2, 0, 1, 2]);
+        let expected = if does_importer_return { (0, vec![1]) } else { (1, vec![2]) };
+        assert_eq!((feeds.get_leader(), feeds.list_revisions()), expected);
+    }
+}
+
+#[test]
+fn last_importer_takes_over_from_a_leader_without_its_feed_at_the_next_delivery() {
+    let mut feeds = FeedCluster::start(5);
+    fs::remove_file(feeds.directories[1].path().join("feeds/feed")).unwrap();
     feeds.crash_leader();
-    assert_eq!((feeds.get_leader(), feeds.list_revisions()), (1, vec![1]));
-    feeds.poll_publishers(&[2]);
-    assert_eq!((feeds.get_leader(), feeds.list_revisions()), (2, vec![2]));
     feeds.restart_publisher(0);
-    feeds.poll_publishers(&[0, 1, 2]);
-    assert_eq!(feeds.get_leader(), 2);
+    feeds.poll_publishers(&[0, 2]);
+    assert_eq!(feeds.get_leader(), 1);
+    feeds.deliver_revision(&[0, 2], 1);
+    feeds.poll_publishers(&[2, 0]);
+    assert_eq!((feeds.get_leader(), feeds.list_revisions()), (0, vec![1]));
 }
 
 #[test]
@@ -204,16 +223,12 @@ fn returning_leader_imports_a_revert_that_has_reached_every_host() {
 
 #[test]
 fn no_publisher_takes_over_for_an_old_copy() {
-    // The hosts that get revision 1 late, and whether the first leader's host has lost its history.
-    for (late_indices, is_history_lost) in [(&[1][..], false), (&[1, 2], false), (&[0, 1, 2], true)] {
+    for late_indices in [&[1][..], &[1, 2]] {
         let mut feeds = FeedCluster::start(3);
         feeds.deliver_revision(&[0], 2);
         feeds.poll_publishers(&[0]);
         feeds.deliver_revision(late_indices, 1);
         feeds.crash_leader();
-        if is_history_lost {
-            fs::remove_file(feeds.directories[0].path().join("feed-history")).unwrap();
-        }
         feeds.restart_publisher(0);
         feeds.poll_publishers(&[0, 2, 1]);
         assert_eq!((feeds.get_leader(), feeds.list_revisions()), (1, vec![2]), "{late_indices:?}");
@@ -246,7 +261,8 @@ fn newest_delivery_is_listed_after_random_takeovers_and_the_list_never_returns_t
             }
             feeds.cluster.run_for(SECOND);
             if revision % 3 == 0 {
-                feeds.poll_publishers(&[feeds.get_leader(), 0, 1, 2]);
+                // A deposed leader leaves its first poll to the successor.
+                feeds.poll_publishers(&[feeds.get_leader(), 0, 1, 2, 0, 1, 2]);
                 assert_eq!(feeds.list_revisions(), [revision], "seed={seed}");
             }
             let previous = std::mem::replace(&mut listed, feeds.list_revisions());
@@ -267,8 +283,9 @@ fn standby_imports_the_feed_while_the_leaders_disk_or_feed_directory_stalls() {
             feeds.processes[0].handler.submitter.set_input_stalled(true);
             feeds.exchange_requests(0);
         }
-        feeds.deliver_revision(&[1, 2], 1);
         feeds.cluster.wait_until("the standby leads", |cluster| cluster.list_leaders() == [PUBLISHERS[1]]);
+        feeds.poll_publishers(&[1]);
+        feeds.deliver_revision(&[1, 2], 1);
         feeds.poll_publishers(&[1]);
         assert_eq!(feeds.list_revisions(), [1]);
         assert!(!feeds.cluster.run_until(60 * SECOND, |cluster| cluster.list_leaders() != [PUBLISHERS[1]]));

@@ -19,17 +19,17 @@ impl FeedWatcher {
             return Err(refuse("this publisher runs without feed_directory; set it, and restart the publisher".into()));
         }
         let mut snapshot = self.take_snapshot(&mut local)?;
-        let settings = self.choose_settings(&local, &snapshot, name == SETTINGS_FILE_NAME);
+        let settings = self.choose_settings(&snapshot, name == SETTINGS_FILE_NAME);
         let mut settings = settings.map_err(|error| refuse(error.to_string()))?;
         if let Some(Err(error)) = settings.feeds.get(name) {
             return Err(refuse(error.to_string()));
         }
-        self.directory.add_downloads(&mut snapshot.listing, &mut settings.feeds);
+        self.directory.add_downloads(&mut snapshot.listing, &mut settings.feeds, local.term_start);
         let file = snapshot.listing.files.remove(name);
         let file =
             file.filter(|file| !file.as_ref().is_err_and(|error| error.kind() == ErrorKind::NotFound)).transpose();
         let mut batch = FeedBatch::default();
-        batch.settings = settings.update;
+        (batch.settings, batch.remover_id) = (settings.update, Some(self.directory.publisher_id));
         match file.map_err(|error| refuse(error.to_string()))? {
             Some(file) => {
                 let settings = settings.feeds.remove(name).and_then(Result::ok);

@@ -4,7 +4,7 @@ mod commands;
 mod report;
 mod takeover;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::io::{self, ErrorKind};
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -16,12 +16,12 @@ pub use self::report::{FEED_DIRECTORY_NAME, FeedReport, FeedsReport};
 use crate::catalog::Catalog;
 use crate::feed_files::{DirectoryListing, FeedFile, SETTINGS_FILE_NAME, may_be_temporary};
 use crate::feed_settings::{WatchedSettings, normalize_settings, parse_settings};
-use crate::feed_state::{FileDigest, FileTime, ImportStamp, PublishedSettings};
+use crate::feed_state::{ImportStamp, PublishedSettings};
 use crate::{EditContext, Failure, FeedAction, FeedBatch, FeedDirectory, FeedRefusal, ListEditor, PublishReport};
 
 /// How often the watcher checks whether its publisher has become the leader, or a standby.
 const TERM_POLL_INTERVAL: Duration = Duration::from_millis(200);
-/// How often it lists the directory, so that its history has each file that a leader imports.
+/// How often it checks whether the directory responds.
 const LISTING_INTERVAL: Duration = Duration::from_secs(2);
 const MISSING_SETTINGS_FAULT: &str =
     "missing: the published settings apply until the file returns or `feeds accept feeds.toml` removes them";
@@ -35,10 +35,8 @@ type Faults = BTreeMap<String, String>;
 #[derive(Default)]
 struct LocalState {
     term_start: Option<Duration>,
-    /// The files that were there when the term began. For a standby those are all.
-    initial_files: Option<Vec<FeedFile>>,
-    /// The names whose files have been inaccessible since then. Each may still turn out to be one of `initial_files`.
-    inaccessible_names: BTreeSet<String>,
+    /// The last file of each name that has been seen with a change time before `term_start`.
+    initial_files: BTreeMap<String, FeedFile>,
     /// The fingerprint of the last file of each feed that is not worth parsing again, and its fault.
     rejections: BTreeMap<String, (String, String)>,
 }
@@ -75,8 +73,10 @@ pub struct FeedWatcher {
     file_faults: Mutex<Faults>,
     /// Whether `file_faults` comes from a reading of the directory.
     has_polled: AtomicBool,
-    /// The leader's inherited files for which this process has taken over.
-    taken_files: Mutex<Option<BTreeMap<String, FileDigest>>>,
+    /// The files of this process's last whole poll as the leader.
+    polled_files: Mutex<Vec<FeedFile>>,
+    /// Whether the last poll has found this publisher to be the importer of a feed with a `url`.
+    is_download_importer: AtomicBool,
     report: Mutex<FeedsReport>,
     refresh_lock: Mutex<()>,
 }
@@ -92,7 +92,8 @@ impl FeedWatcher {
             local_state: Mutex::default(),
             file_faults: Mutex::default(),
             has_polled: false.into(),
-            taken_files: Mutex::default(),
+            polled_files: Mutex::default(),
+            is_download_importer: false.into(),
             report,
             refresh_lock: Mutex::default(),
         }
@@ -109,10 +110,12 @@ impl FeedWatcher {
         self.repeat_operation(interval, Self::download_feeds);
     }
 
-    /// Records the files for ever. It needs a thread of its own, because a standby's poll waits while it lags.
-    pub fn watch_files(&self) {
+    /// Tells the node whether the directory responds, for ever. It needs a thread of its own, because a poll can wait.
+    pub fn watch_stalls(&self) {
         loop {
-            self.record_files();
+            // The next poll reports the error.
+            let is_stalled = self.directory.list_files().is_err_and(|error| error.kind() == ErrorKind::TimedOut);
+            self.editor.set_input_stalled(is_stalled);
             std::thread::sleep(LISTING_INTERVAL);
         }
     }
@@ -126,13 +129,6 @@ impl FeedWatcher {
                 std::thread::sleep(interval.saturating_sub(start.elapsed()).min(TERM_POLL_INTERVAL));
             }
         }
-    }
-
-    /// Adds the present files to this host's history, and tells the node whether the directory responds.
-    fn record_files(&self) {
-        // The next poll reports the error.
-        let is_stalled = self.directory.list_files().is_err_and(|error| error.kind() == ErrorKind::TimedOut);
-        self.editor.set_input_stalled(is_stalled);
     }
 
     /// Publishes the changed files, ends the expired decisions, and refreshes the report. A standby only does the last,
@@ -151,9 +147,10 @@ impl FeedWatcher {
 
     /// Downloads the feeds that are due, and then polls.
     pub fn download_feeds(&self) {
+        let (term_start, unix_seconds) = (self.editor.get_term_start(), self.editor.read_unix_seconds());
         // The poll reports invalid settings.
-        if self.editor.get_term_start().is_some()
-            && self.directory.download_feeds(self.editor.read_unix_seconds()).unwrap_or(false)
+        if (term_start.is_some() || self.is_download_importer.load(Ordering::Relaxed))
+            && self.directory.download_feeds(term_start, unix_seconds).unwrap_or(false)
         {
             self.poll_directory();
         }
@@ -174,52 +171,27 @@ impl FeedWatcher {
         if term_start.is_none() || term_start != local.term_start {
             *local = LocalState { term_start, ..LocalState::default() };
         }
-        let is_initial = |file: &FeedFile| term_start.is_none_or(|time| file.is_older_than(time));
-        if local.initial_files.is_none() {
-            // Before the query, which waits for the leadership.
-            let listing = self.directory.list_files().map_err(create_directory_failure)?;
-            local.initial_files = Some(listing.iter_files().map(|(_, file)| file.clone()).filter(is_initial).collect());
-            local
-                .inaccessible_names
-                .extend(listing.files.into_iter().filter_map(|(name, file)| file.err().map(|_| name)));
-        }
         let (catalog, max_records, unix_seconds) = self
             .editor
             .query_list(|sources| Ok((sources.catalog.clone(), sources.get_max_records(), sources.unix_seconds)))?;
-        let listing = self.directory.list_files().map_err(create_directory_failure)?;
-        let recovered_files = listing.iter_files().filter(|(name, _)| local.inaccessible_names.remove(*name));
-        local
-            .initial_files
-            .get_or_insert_default()
-            .extend(recovered_files.map(|(_, file)| file.clone()).filter(is_initial));
-        self.directory.history.retain_names(|name| {
-            name == SETTINGS_FILE_NAME
-                || listing.files.contains_key(name)
-                || catalog.feeds.contains_key(name)
-                || catalog.removed_feeds.contains_key(name)
-        });
+        let mut listing = self.directory.list_files().map_err(create_directory_failure)?;
+        local.mark_initial_files(&mut listing);
         Ok(Snapshot { listing, listing_time: Instant::now(), catalog, max_records, unix_seconds })
     }
 
     /// Returns the settings of the directory, unless the rules for files keep the published ones. `is_accepted` lifts
     /// those rules.
-    fn choose_settings(
-        &self,
-        local: &LocalState,
-        snapshot: &Snapshot,
-        is_accepted: bool,
-    ) -> io::Result<SettingsChoice> {
+    fn choose_settings(&self, snapshot: &Snapshot, is_accepted: bool) -> io::Result<SettingsChoice> {
         let (published, unix_seconds) = (&snapshot.catalog.settings, snapshot.unix_seconds);
         let (mut settings, mut fault) = (published.clone(), None);
         if is_accepted {
-            // The digests keep a successor from taking its copy of removed settings for new ones.
-            let stamp = ImportStamp { modification_time: FileTime::default(), publisher_id: None, ..published.stamp };
+            let stamp = ImportStamp { publisher_id: Some(self.directory.publisher_id), ..ImportStamp::default() };
             settings = PublishedSettings { text: String::new(), stamp };
         }
         if let Some((file, text)) = &snapshot.listing.settings {
             let text = normalize_settings(text, |name| snapshot.listing.files.contains_key(name))?;
-            let predecessor_id = self.find_predecessor(local, &snapshot.catalog, SETTINGS_FILE_NAME, file);
-            let stamp = self.directory.create_stamp(SETTINGS_FILE_NAME, file);
+            let predecessor_id = self.find_predecessor(snapshot, SETTINGS_FILE_NAME);
+            let stamp = self.directory.create_stamp(file);
             match settings.stamp.find_outdated_cause(stamp, predecessor_id.is_some(), unix_seconds) {
                 Some(cause) if text != settings.text && !is_accepted => {
                     fault = Some(FeedRefusal::Outdated(cause).to_string());
@@ -239,18 +211,32 @@ impl FeedWatcher {
 
     fn publish_changed_files(&self) -> Result<(), Failure> {
         let mut local = lock(&self.local_state);
+        let was_leader = local.term_start.is_some();
         let mut snapshot = self.take_snapshot(&mut local)?;
         if local.term_start != self.editor.get_term_start() {
             // A starting publisher has become the leader while the query waited.
             snapshot = self.take_snapshot(&mut local)?;
         }
+        self.is_download_importer.store(self.is_download_importer(&snapshot.catalog), Ordering::Relaxed);
         if local.term_start.is_none() {
             lock(&self.file_faults).clear();
             self.has_polled.store(false, Ordering::Release);
-            return self.take_over_inherited_files(&snapshot);
+            let mut feeds = parse_settings(&snapshot.catalog.settings.text).map_err(create_directory_failure)?;
+            self.directory.add_downloads(&mut snapshot.listing, &mut feeds, None);
+            // The successor gets one interval for its imports. Two importers would otherwise depose each other.
+            return if was_leader { Ok(()) } else { self.take_over_changed_files(&snapshot) };
         }
-        let mut settings = self.choose_settings(&local, &snapshot, false).map_err(create_directory_failure)?;
-        let download_faults = self.directory.add_downloads(&mut snapshot.listing, &mut settings.feeds);
+        let result = self.publish_snapshot(&mut local, &mut snapshot);
+        if local.term_start == self.editor.get_term_start() {
+            *lock(&self.polled_files) = snapshot.listing.iter_files().map(|(_, file)| file.clone()).collect();
+        }
+        result
+    }
+
+    fn publish_snapshot(&self, local: &mut LocalState, snapshot: &mut Snapshot) -> Result<(), Failure> {
+        let mut settings = self.choose_settings(snapshot, false).map_err(create_directory_failure)?;
+        let download_faults =
+            self.directory.add_downloads(&mut snapshot.listing, &mut settings.feeds, local.term_start);
         let (files, feeds) = (&snapshot.listing.files, &snapshot.catalog.feeds);
         // A misspelled name would otherwise leave a feed without its settings, unnoticed.
         let unknown_fault = format!("refused: {SETTINGS_FILE_NAME} names it, but it has no file");
@@ -265,8 +251,6 @@ impl FeedWatcher {
         local.rejections.retain(|name, _| files.contains_key(name));
         let (mut batch, mut fingerprints) = (FeedBatch::default(), BTreeMap::new());
         batch.settings = settings.update;
-        batch.inherited_files = Some(self.list_inherited_files(&local, &snapshot))
-            .filter(|files| *files != snapshot.catalog.inherited_files);
         for (name, file) in files {
             let result = match (file, &settings.feeds.remove(name).unwrap_or_else(|| Ok(WatchedSettings::default()))) {
                 (Ok(_), Ok(WatchedSettings { download: None, .. }))
@@ -275,8 +259,8 @@ impl FeedWatcher {
                     Err(TEMPORARY_FAULT.into())
                 }
                 (Ok(file), Ok(settings)) => {
-                    fingerprints.insert(name, self.compute_rejection_key(&snapshot, file, settings));
-                    self.add_file(&mut batch, &mut local, &snapshot, (name, file), settings)
+                    fingerprints.insert(name, self.compute_rejection_key(snapshot, (name, file), settings));
+                    self.add_file(&mut batch, local, snapshot, (name, file), settings)
                 }
                 (Err(error), _) if error.kind() == ErrorKind::NotFound && feeds.contains_key(name) => {
                     Err(MISSING_FAULT.into())
@@ -302,8 +286,14 @@ impl FeedWatcher {
     }
 
     /// Returns text that changes whenever a refusal of `file` may end.
-    fn compute_rejection_key(&self, snapshot: &Snapshot, file: &FeedFile, settings: &WatchedSettings) -> String {
-        format!("{} {}", self.directory.compute_fingerprint(file, settings), snapshot.max_records)
+    fn compute_rejection_key(
+        &self,
+        snapshot: &Snapshot,
+        (name, file): (&str, &FeedFile),
+        settings: &WatchedSettings,
+    ) -> String {
+        let fingerprint = self.directory.compute_fingerprint(file, settings);
+        format!("{fingerprint} {} {:?}", snapshot.max_records, self.find_predecessor(snapshot, name))
     }
 
     /// Adds `file` to `batch` if it differs from that of the published feed `name` or is due, or returns its fault.
@@ -324,7 +314,7 @@ impl FeedWatcher {
                 return Ok(());
             }
         }
-        let key = self.compute_rejection_key(snapshot, file, settings);
+        let key = self.compute_rejection_key(snapshot, (name, file), settings);
         if let Some((_, fault)) = local.rejections.get(name).filter(|(rejected_key, _)| *rejected_key == key) {
             return Err(fault.clone());
         }
@@ -341,7 +331,7 @@ impl FeedWatcher {
             local.rejections.extend(refusal.is_permanent.then(|| (name.to_owned(), (key, fault.clone()))));
             fault
         })?;
-        parsed.predecessor_id = self.find_predecessor(local, &snapshot.catalog, name, file);
+        parsed.predecessor_id = self.find_predecessor(snapshot, name);
         let is_adopted = feed.is_none() && self.directory.is_published_in_format_1(file);
         batch.add_feed(
             name.to_owned(),

@@ -110,6 +110,33 @@ fn first_download_from_another_url_applies_although_it_is_older() {
 }
 
 #[test]
+fn successor_ignores_its_download_of_an_earlier_term_until_the_server_confirms_it() {
+    let (mut fixture, [first, second]) = (Fixture::new(""), ["a", "b"].map(|prefix| format_hosts(prefix, 0..50)));
+    fixture.serve_response(&format_response("Last-Modified: Tue, 14 Nov 2023 22:13:20 GMT\r\n", &first));
+    fixture.publisher.elect_standby();
+    // The source returns to a backup with its time, which needs `feeds accept`.
+    fixture.serve_response(&format_response("Last-Modified: Mon, 13 Nov 2023 22:13:20 GMT\r\n", &second));
+    fixture.publisher.accept_feed("feed");
+    fixture.publisher.elect_standby();
+    assert!(fixture.publisher.get_fault("feed").starts_with("outdated"), "{}", fixture.publisher.get_fault("feed"));
+    fixture.publisher.expect_list(&second);
+    assert_eq!(fixture.serve_response("HTTP/1.1 304 Not Modified\r\n\r\n").1.split(':').next(), Some("incomplete"));
+    assert!(fixture.publisher.is_listed("a-0.example/"));
+}
+
+#[test]
+fn last_importer_downloads_as_a_standby_and_takes_over_for_a_new_file() {
+    let fixture = Fixture::new("");
+    fixture.serve_response(&format_response("", &format_hosts("a", 0..50)));
+    *fixture.publisher.writer.2.lock().unwrap() = None;
+    let number = fixture.publisher.get_version().number;
+    fixture.serve_response("HTTP/1.1 304 Not Modified\r\n\r\n");
+    assert_eq!(fixture.publisher.get_version().number, number);
+    fixture.serve_response(&format_response("", &format_hosts("a", 0..51)));
+    assert_eq!(fixture.publisher.get_version().number, number + 1, "expected the write that takes over");
+}
+
+#[test]
 fn silent_server_is_a_fault_after_the_timeout() {
     let fixture = Fixture::new("timeout = \"100ms\"");
     fixture.publisher.watcher.download_feeds();

@@ -53,6 +53,10 @@ impl VersionWriter for InterruptedWriter {
     }
 
     fn submit_query(&self, _: Query) {}
+
+    fn get_term_start(&self) -> Option<Duration> {
+        None
+    }
 }
 
 #[test]

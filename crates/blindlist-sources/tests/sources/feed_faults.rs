@@ -252,54 +252,53 @@ fn new_publisher_imports_a_file_only_once_it_changes_and_a_restarted_one_at_once
 }
 
 #[test]
-fn successor_imports_the_files_that_arrived_after_the_last_poll_of_the_leader() {
-    for has_standby_polled in [false, true] {
-        let mut publisher = Publisher::new();
-        publisher.write_file("feeds.toml", "[feed]\nthreat_type = \"phishing\"\n");
-        publisher.update_feed("feed", "a.example\nb.example\n");
-        publisher.poll_standby();
-        publisher.write_file("feeds.toml", "[feed]\nthreat_type = \"malware\"\n");
-        publisher.write_file("feed", "b.example\nc.example\n");
-        publisher.write_file("new", "d.example\n");
-        if has_standby_polled {
-            publisher.poll_standby();
-        }
-        publisher.elect_standby();
-        let expected = "url,threat_type\nb.example,malware\nc.example,malware\n";
-        publisher.expect_list(format!("{expected}d.example,other\n"));
-        assert_eq!(publisher.watcher.get_report().describe_faults().count(), 0);
+fn files_that_arrived_after_the_last_poll_of_the_leader_wait_for_its_return() {
+    let mut publisher = Publisher::new();
+    publisher.write_file("feeds.toml", "[feed]\nthreat_type = \"phishing\"\n");
+    publisher.update_feed("feed", "a.example\nb.example\n");
+    publisher.write_file("feeds.toml", "[feed]\nthreat_type = \"malware\"\n");
+    publisher.write_file("feed", "b.example\nc.example\n");
+    publisher.write_file("new", "d.example\n");
+    publisher.elect_standby();
+    publisher.expect_list("url,threat_type\na.example,phishing\nb.example,phishing\n");
+    assert_eq!(publisher.watcher.get_report().describe_faults().filter(|fault| fault.contains("outdated")).count(), 3);
+    publisher.elect_standby();
+    publisher.expect_list("url,threat_type\nb.example,malware\nc.example,malware\nd.example,other\n");
+    assert_eq!(publisher.watcher.get_report().describe_faults().count(), 0);
+}
 
-        // The former leader has restarted, and takes over again.
-        publisher.write_file("new", "e.example\n");
-        publisher.poll_standby();
-        publisher.watcher.poll_directory();
-        publisher.write_file("new", "f.example\n");
+#[test]
+fn successor_whose_host_has_missed_a_revert_imports_only_a_file_of_its_term() {
+    let [first, reverted, later] = [0..2, 0..3, 1..2].map(|indices| format_hosts("feed", indices));
+    for has_other_successor in [false, true] {
+        let mut publisher = Publisher::new();
+        for contents in [&first, &reverted, &first] {
+            publisher.update_feed("feed", contents);
+        }
+        if has_other_successor {
+            publisher.fail_over();
+        }
+        publisher.write_file("feed", &reverted);
         publisher.elect_standby();
-        publisher.expect_list(format!("{expected}f.example,other\n"));
+        publisher.expect_list(&first);
+        publisher.update_feed("feed", &later);
+        publisher.expect_list(&later);
     }
 }
 
 #[test]
-fn successor_whose_host_has_missed_a_revert_imports_only_a_later_file() {
-    let [first, reverted, later] = [0..2, 0..3, 1..2].map(|indices| format_hosts("feed", indices));
-    for (file, expected) in [(&reverted, &first), (&later, &later)] {
-        for has_other_successor in [false, true] {
-            let mut publisher = Publisher::new();
-            for contents in [&first, &reverted] {
-                publisher.update_feed("feed", contents);
-                publisher.poll_standby();
-            }
-            publisher.update_feed("feed", &first);
-            if has_other_successor {
-                // This publisher imports the same bytes, and has never had the reverted ones.
-                publisher.write_file("feed", &first);
-                publisher.fail_over();
-            }
-            publisher.write_file("feed", file);
-            publisher.elect_standby();
-            publisher.expect_list(expected);
-        }
-    }
+fn successor_ignores_an_old_copy_in_a_directory_that_is_mounted_during_its_term() {
+    let (mut publisher, share) = (Publisher::new(), Publisher::new());
+    publisher.update_feed("feed", format_hosts("feed", 0..2));
+    share.write_file("feed", format_hosts("feed", 0..3));
+    let path = publisher.get_directory().join("feed");
+    fs::remove_file(&path).unwrap();
+    publisher.fail_over();
+    // Like a mount, the link shows a file with an earlier change time.
+    std::os::unix::fs::symlink(share.get_directory().join("feed"), path).unwrap();
+    publisher.watcher.poll_directory();
+    publisher.expect_list(format_hosts("feed", 0..2));
+    assert!(publisher.get_fault("feed").starts_with("outdated"), "{}", publisher.get_fault("feed"));
 }
 
 #[test]
@@ -322,15 +321,12 @@ fn successor_ignores_an_old_copy_that_was_inaccessible_when_its_term_began() {
 #[test]
 fn successor_ignores_old_copies_with_new_modification_times() {
     let mut publisher = Publisher::new();
-    publisher.poll_standby();
     publisher.write_file("feeds.toml", "[lagging]\nthreat_type = \"malware\"\n");
     let names = ["restored", "lagging", "removed"];
     for name in names {
         publisher.update_feed(name, format_hosts(name, 0..2));
     }
-    publisher.poll_standby();
     publisher.update_feed("restored", format_hosts("restored", 1..3));
-    publisher.poll_standby();
     // The standby's host misses these changes.
     publisher.update_feed("lagging", format_hosts("lagging", 2..4));
     for name in ["removed", "feeds.toml"] {

@@ -1,7 +1,7 @@
 //! Random files, cuts, old copies, delays, failovers and commands against a model of the rules in `docs/feeds.md`.
 //!
 //! The model holds sets of text, and computes the whole list after each step. `entry_model` has the precedence of
-//! replacements and of rollbacks of the whole list.
+//! replacements and of rollbacks of the whole list, and `takeover_model` checks that no takeover imports an old copy.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
@@ -57,10 +57,6 @@ impl File {
         lines.join("\n") + if self.is_terminated { "\n" } else { "" }
     }
 
-    fn get_lines(&self) -> Self {
-        Self { day: 0, ..self.clone() }
-    }
-
     fn get_contents(&self) -> (Texts, Texts) {
         let is_covered = |text: &&String| self.entries.iter().any(|entry| covers_url(entry, text));
         (self.entries.iter().cloned().collect(), self.exceptions.iter().filter(is_covered).cloned().collect())
@@ -78,9 +74,8 @@ enum Operation {
     Restart,
     /// A new publisher leads.
     FailOver,
-    PollStandby,
     ElectStandby,
-    /// The leader and the standby poll, and the standby takes over after the feed has got the file.
+    /// The leader polls, and the standby takes over after the feed has got the file.
     DeliverDuringTakeover(usize, File),
     /// Writes an earlier file of the feed with a new time, before the next poll.
     RestoreCopy(usize, Index),
@@ -114,7 +109,6 @@ fn generate_operation() -> impl Strategy<Value = Operation> {
         10 => Just(Operation::AdvanceClock),
         1 => Just(Operation::Restart),
         3 => Just(Operation::FailOver),
-        4 => Just(Operation::PollStandby),
         4 => Just(Operation::ElectStandby),
         3 => file().prop_map(|(index, file, _)| Operation::DeliverDuringTakeover(index, file)),
         3 => (0..2usize, any::<Index>()).prop_map(|(feed, file)| Operation::RestoreCopy(feed, file)),
@@ -142,9 +136,6 @@ struct FeedModel {
     applied_day: u64,
     superseded_day: u64,
     importer: Option<u64>,
-    imported_lines: Option<File>,
-    /// The newest lines that the import of `imported_lines` has reverted.
-    reverted_lines: Option<File>,
     is_rolled_back: bool,
 }
 
@@ -154,20 +145,14 @@ impl FeedModel {
         (self.last_entry, self.applied_count) = (file.entries.last().cloned(), file.entries.len());
     }
 
-    /// `seen` has the lines of each file that `publisher` has seen.
-    fn record_file(&mut self, file: &File, clock: u64, (publisher, seen): (u64, &[Option<File>])) -> u64 {
+    fn record_file(&mut self, file: &File, clock: u64, publisher: u64) -> u64 {
         self.delayed.clear();
-        let lines = Some(file.get_lines());
-        let newest = seen.iter().max_by_key(|&lines| seen.iter().position(|known| known == lines));
-        let reverted = newest.filter(|&newest| *newest != lines).cloned().flatten();
-        self.reverted_lines = self.reverted_lines.take().filter(|_| self.imported_lines == lines).or(reverted);
-        self.imported_lines = lines;
         self.imported.take_if(|(contents, _)| *contents != file.get_contents());
         (self.exists, self.importer, self.latest_day) = (true, Some(publisher), self.latest_day.max(file.day));
         self.imported.get_or_insert((file.get_contents(), clock)).1
     }
 
-    fn import_file(&mut self, file: &File, is_inherited: bool, clock: u64, publisher: (u64, &[Option<File>])) {
+    fn import_file(&mut self, file: &File, is_inherited: bool, clock: u64, publisher: u64) {
         let (mut entries, exceptions) = file.get_contents();
         let previous = self.delayed.clone();
         let missing_count = self.entries.difference(&entries).count() + self.exceptions.difference(&exceptions).count();
@@ -221,36 +206,17 @@ struct Model {
     clock: u64,
     publisher: u64,
     standby: u64,
-    /// For each publisher that has polled, the lines of each file that it has seen. `None` is the absence at first.
-    seen_lines: BTreeMap<u64, [Vec<Option<File>>; 2]>,
     written_files: [Vec<File>; 2],
 }
 
 impl Model {
-    fn observe_files(&mut self, publisher: u64) {
-        for (index, seen) in self.seen_lines.entry(publisher).or_default().iter_mut().enumerate() {
-            match &self.files[index] {
-                Some((file, _)) => seen.push(Some(file.get_lines())),
-                None if seen.is_empty() || self.feeds[index].importer.is_none() => *seen = vec![None],
-                None => {}
-            }
-        }
-    }
-
     fn poll_files(&mut self) {
-        self.observe_files(self.publisher);
         let is_foreign = |feed: &FeedModel| feed.importer.is_some_and(|importer| importer != self.publisher);
         let predecessor = self.feeds.iter().find(|feed| feed.exists && is_foreign(feed)).and_then(|feed| feed.importer);
-        for ((feed, file), seen) in self.feeds.iter_mut().zip(&self.files).zip(&self.seen_lines[&self.publisher]) {
+        for (feed, file) in self.feeds.iter_mut().zip(&self.files) {
             if let Some((file, is_initial)) = file {
                 feed.importer = feed.importer.or(predecessor.filter(|_| *is_initial));
-                let find_index = |lines: &Option<File>| seen.iter().position(|known| known == lines);
-                let file_index = find_index(&Some(file.get_lines()));
-                let precedes_file = |lines| find_index(lines).is_some_and(|index| Some(index) < file_index);
-                let is_successor = precedes_file(&feed.imported_lines)
-                    && (feed.reverted_lines.is_none() || precedes_file(&feed.reverted_lines));
-                let is_inherited = *is_initial && is_foreign(feed) && !is_successor;
-                feed.import_file(file, is_inherited, self.clock, (self.publisher, seen));
+                feed.import_file(file, *is_initial && is_foreign(feed), self.clock, self.publisher);
             }
         }
     }
@@ -297,24 +263,22 @@ impl Model {
     }
 
     fn accept_feed(&mut self, publisher: &Publisher, index: usize) {
-        self.observe_files(self.publisher);
         let (feed, file) = (&mut self.feeds[index], self.files[index].as_ref());
         let result = publisher.watcher.accept_feed(FEED_NAMES[index], EditContext::default());
         assert_eq!(result.is_ok(), feed.exists || file.is_some(), "{result:?}");
         if let Some((file, _)) = file {
             (feed.latest_day, feed.applied_day, feed.superseded_day) = (0, file.day, file.day);
-            (feed.is_rolled_back, feed.reverted_lines) = (false, None);
-            feed.record_file(file, self.clock, (self.publisher, &self.seen_lines[&self.publisher][index]));
+            feed.is_rolled_back = false;
+            feed.record_file(file, self.clock, self.publisher);
             feed.apply_file(file);
         } else {
-            let (latest_day, importer) = (feed.latest_day, feed.importer);
+            let (latest_day, importer) =
+                (feed.latest_day, if feed.exists { Some(self.publisher) } else { feed.importer });
             *feed = FeedModel {
                 latest_day,
                 applied_day: latest_day,
                 superseded_day: latest_day,
                 importer,
-                imported_lines: feed.imported_lines.take(),
-                reverted_lines: feed.reverted_lines.take(),
                 ..FeedModel::default()
             };
         }
@@ -354,15 +318,10 @@ impl Model {
             Operation::Restart | Operation::FailOver | Operation::ElectStandby => {
                 self.start_term(publisher, &operation)
             }
-            Operation::PollStandby => {
-                self.observe_files(self.standby);
-                publisher.poll_standby();
-                return false;
-            }
             Operation::DeliverDuringTakeover(index, file) => {
                 publisher.watcher.poll_directory();
                 self.poll_files();
-                for step in [Operation::PollStandby, Operation::Write(index, file, false), Operation::ElectStandby] {
+                for step in [Operation::Write(index, file, false), Operation::ElectStandby] {
                     self.apply_operation(publisher, step, history);
                 }
             }

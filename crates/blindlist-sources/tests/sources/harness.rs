@@ -3,16 +3,17 @@
 use std::collections::BTreeSet;
 use std::fs;
 use std::ops::Range;
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, UNIX_EPOCH};
 
 use blindlist_feed::{Import, ImportError, ImportMode, ImportOptions, import_readers};
 use blindlist_sources::{
-    Contents, EditContext, Failure, FeedDirectory, FeedWatcher, ListEditor, ManualMode, ManualOptions, Planner,
-    PopularHosts, PublishReport, Query, RollbackReport, RollbackTarget, SourceError, Sources, Update, VersionWriter,
-    create_first_list,
+    Contents, EditContext, Failure, FeedDirectory, FeedWatcher, FileTiming, ListEditor, ManualMode, ManualOptions,
+    Planner, PopularHosts, PublishReport, Query, RollbackReport, RollbackTarget, SourceError, Sources, Update,
+    VersionWriter, create_first_list,
 };
 use blindlist_table::{Change, Geometry, Metadata, Record, RecordKind, Seed, Table};
 use blindlist_url::hash_expression;
@@ -27,8 +28,8 @@ pub struct Version {
     pub metadata: Metadata,
 }
 
-/// Also has the seconds by which its clock is ahead, and whether it is a standby.
-pub struct MemoryWriter(pub Mutex<Version>, AtomicU64, AtomicBool);
+/// Also has the seconds by which its clock is ahead, and the start of its term.
+pub struct MemoryWriter(pub Mutex<Version>, AtomicU64, pub Mutex<Option<Duration>>);
 
 impl VersionWriter for MemoryWriter {
     fn write_version(&self, planner: Planner, dry_run: bool) -> Result<u64, Failure> {
@@ -48,11 +49,26 @@ impl VersionWriter for MemoryWriter {
     }
 
     fn get_term_start(&self) -> Option<Duration> {
-        (!self.2.load(Ordering::Relaxed)).then_some(Duration::MAX)
+        *self.2.lock().unwrap()
     }
 
     fn read_unix_seconds(&self) -> u64 {
         UNIX_EPOCH.elapsed().unwrap().as_secs() + self.1.load(Ordering::Relaxed)
+    }
+}
+
+/// Returns a time after the change time of every existing file, and not after that of any later change.
+pub fn advance_file_clock() -> Duration {
+    let read_file_clock = || {
+        let metadata = tempfile::tempfile().unwrap().metadata().unwrap();
+        Duration::new(metadata.ctime() as u64, metadata.ctime_nsec() as u32)
+    };
+    let start = read_file_clock();
+    loop {
+        std::thread::sleep(Duration::from_millis(1));
+        if let Some(time) = Some(read_file_clock()).filter(|time| *time > start) {
+            return time;
+        }
     }
 }
 
@@ -116,12 +132,11 @@ pub struct Publisher {
     link_directory: TempDir,
 }
 
-fn create_watcher(path: &Path, data_directory: &Path, publisher_id: u64, editor: &ListEditor) -> FeedWatcher {
+pub fn create_watcher(path: &Path, data_directory: &Path, publisher_id: u64, editor: &ListEditor) -> FeedWatcher {
     let data_directory = data_directory.join(publisher_id.to_string());
-    fs::create_dir_all(&data_directory).unwrap();
     let options = ImportOptions::new(ImportMode::Replace, 1);
     FeedWatcher::new(
-        FeedDirectory::new(Some(path.into()), options, &data_directory, publisher_id, Duration::ZERO),
+        FeedDirectory::new(Some(path.into()), options, &data_directory, publisher_id, FileTiming::UNTIMED),
         editor.clone(),
     )
 }
@@ -134,7 +149,7 @@ impl Publisher {
     pub fn with_capacity(max_records: u64) -> Self {
         let table = Table::new(Geometry::new(max_records).unwrap(), Seed::default());
         let version = Version { number: 0, table, metadata: Metadata::default() };
-        let writer = Arc::new(MemoryWriter(Mutex::new(version), AtomicU64::default(), AtomicBool::default()));
+        let writer = Arc::new(MemoryWriter(Mutex::new(version), AtomicU64::default(), Some(Duration::ZERO).into()));
         let (editor, write_versions) = ListEditor::new(writer.clone(), PopularHosts::default());
         std::thread::spawn(write_versions);
         let [directory, data_directory, link_directory] = [(); 3].map(|()| tempfile::tempdir().unwrap());
@@ -151,6 +166,7 @@ impl Publisher {
 
     /// Replaces the watcher by one that has only the saved version and its data directory.
     pub fn restart_watcher(&mut self) {
+        *self.writer.2.lock().unwrap() = Some(advance_file_clock());
         self.watcher =
             create_watcher(self.get_directory(), self.data_directory.path(), self.publisher_id, &self.editor);
     }
@@ -160,14 +176,6 @@ impl Publisher {
         self.publisher_id = self.publisher_id.max(self.standby_id) + 1;
         self.restart_watcher();
         self.watcher.poll_directory();
-    }
-
-    /// Polls with a new process of the standby, which has the same files.
-    pub fn poll_standby(&self) {
-        self.writer.2.store(true, Ordering::Relaxed);
-        create_watcher(self.get_directory(), self.data_directory.path(), self.standby_id, &self.editor)
-            .poll_directory();
-        self.writer.2.store(false, Ordering::Relaxed);
     }
 
     /// Exchanges the leader and the standby, and polls.

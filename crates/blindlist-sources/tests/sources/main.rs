@@ -13,4 +13,5 @@ mod publications;
 mod releases;
 mod rollback;
 mod search;
+mod takeover_model;
 mod watched_feeds;

@@ -18,11 +18,17 @@ use blindlist_runtime::{
 };
 use blindlist_server::{KeyStatus, Publisher, PublisherStatus};
 use blindlist_service::spawn_thread;
-use blindlist_sources::{FeedDirectory, FeedWatcher, ListEditor, list_exempt_hashes};
+use blindlist_sources::{FeedDirectory, FeedWatcher, FileTiming, ListEditor, list_exempt_hashes};
 
 use super::publisher_socket::serve_requests;
 use super::{ManagedNode, NodeArguments, NodeProcess};
 use crate::import::{DEBOUNCE_INTERVAL, load_popular_sites};
+
+const FILE_TIMING: FileTiming = FileTiming {
+    debounce_interval: DEBOUNCE_INTERVAL,
+    metadata_timeout: Duration::from_secs(10),
+    read_timeout: Duration::from_mins(2),
+};
 
 /// Runs each job under a lock of `directory`, which several publishers may share.
 struct FilterExecutor {
@@ -93,9 +99,9 @@ pub fn run_publisher(arguments: NodeArguments) -> Result<()> {
     options.allow_public_suffixes = section.allow_public_suffixes;
     let has_feed_directory = section.feed_directory.is_some();
     let data_directory = &process.loaded.file.data_directory;
-    let publisher_id = load_publisher_id(data_directory);
-    let directory =
-        FeedDirectory::new(section.feed_directory, options, data_directory, publisher_id, DEBOUNCE_INTERVAL);
+    // A standby's data directory may be a copy of the leader's.
+    let publisher_id = load_publisher_id(data_directory) ^ u64::from(process.loaded.config.node.index);
+    let directory = FeedDirectory::new(section.feed_directory, options, data_directory, publisher_id, FILE_TIMING);
     // It also runs without a directory, to report the feeds of another publisher as missing.
     let watcher = Arc::new(FeedWatcher::new(directory, editor.clone()));
     spawn_watcher_threads(&watcher, Duration::from_millis(generation.publish_interval_ms.into()))?;
@@ -114,7 +120,7 @@ fn spawn_watcher_threads(watcher: &Arc<FeedWatcher>, interval: Duration) -> Resu
     };
     spawn("feed-watcher", FeedWatcher::watch_directory)?;
     spawn("feed-downloads", FeedWatcher::watch_downloads)?;
-    spawn("feed-history", |watcher, _| watcher.watch_files())?;
+    spawn("feed-stalls", |watcher, _| watcher.watch_stalls())?;
     Ok(())
 }
 

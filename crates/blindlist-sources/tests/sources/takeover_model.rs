@@ -1,0 +1,262 @@
+//! Three hosts with their own feed directories, against the promise that no takeover imports an old copy.
+//!
+//! The model knows no import rule. It numbers the source's revisions, whose contents repeat, and every delivery has a
+//! new modification time. So only the model can tell which of two files is older.
+
+use std::fs;
+use std::os::unix::fs::PermissionsExt;
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use blindlist_sources::{EditContext, Failure, FeedWatcher, ListEditor, Planner, Query, VersionWriter};
+use proptest::collection::vec;
+use proptest::prelude::*;
+
+use crate::harness::{MemoryWriter, Publisher, advance_file_clock, create_watcher};
+
+const HOST_COUNT: usize = 3;
+const FEED_NAMES: [&str; 2] = ["first", "second"];
+/// The contents that every import refuses. Each of the lower ones is one entry.
+const INVALID_CONTENTS: usize = 3;
+
+/// The index of the leader's host, and the start of its term.
+type Term = Arc<Mutex<(usize, Duration)>>;
+
+/// Takes over for a write, as a standby does.
+struct HostWriter {
+    writer: Arc<MemoryWriter>,
+    term: Term,
+    host_index: usize,
+}
+
+impl VersionWriter for HostWriter {
+    fn write_version(&self, planner: Planner, dry_run: bool) -> Result<u64, Failure> {
+        if self.get_term_start().is_none() {
+            *self.term.lock().unwrap() = (self.host_index, advance_file_clock());
+        }
+        self.writer.write_version(planner, dry_run)
+    }
+
+    fn submit_query(&self, query: Query) {
+        self.writer.submit_query(query);
+    }
+
+    fn get_term_start(&self) -> Option<Duration> {
+        let (leader_index, start) = *self.term.lock().unwrap();
+        (leader_index == self.host_index).then_some(start)
+    }
+}
+
+struct Host {
+    /// Only its directory is used.
+    files: Publisher,
+    publisher_id: u64,
+    watcher: FeedWatcher,
+    /// The revision of each feed's file.
+    revisions: [Option<usize>; 2],
+}
+
+#[derive(Clone, Copy, Debug)]
+enum Operation {
+    /// The feed, its next contents, and the hosts that get them.
+    Revise(usize, usize, [bool; HOST_COUNT]),
+    /// The host gets the feed's present revision.
+    Deliver(usize, usize),
+    Poll(usize),
+    Elect(usize),
+    Restart(usize),
+    /// A new publisher replaces that of the host, with copies of this revision, or the newest.
+    Replace(usize, usize),
+    ChangeMode(usize, usize),
+    /// The source retires the feed, and a person removes it at the leader.
+    Remove(usize),
+}
+
+fn generate_operation() -> impl Strategy<Value = Operation> {
+    let (host, feed) = (0..HOST_COUNT, 0..FEED_NAMES.len());
+    prop_oneof![
+        6 => (feed.clone(), 0..=INVALID_CONTENTS, any::<[bool; HOST_COUNT]>())
+            .prop_map(|(feed, contents, hosts)| Operation::Revise(feed, contents, hosts)),
+        2 => (host.clone(), feed.clone()).prop_map(|(host, feed)| Operation::Deliver(host, feed)),
+        8 => host.clone().prop_map(Operation::Poll),
+        4 => host.clone().prop_map(Operation::Elect),
+        1 => host.clone().prop_map(Operation::Restart),
+        1 => (host.clone(), 0..8usize).prop_map(|(host, revision)| Operation::Replace(host, revision)),
+        2 => (host, feed.clone()).prop_map(|(host, feed)| Operation::ChangeMode(host, feed)),
+        1 => feed.prop_map(Operation::Remove),
+    ]
+}
+
+struct System {
+    list: Publisher,
+    term: Term,
+    hosts: Vec<Host>,
+    /// The contents of each revision of each feed. `None` is its removal.
+    sources: [Vec<Option<usize>>; 2],
+    /// The newest revision of each feed that the list has been seen to follow.
+    listed_revisions: [usize; 2],
+    has_replaced_host: bool,
+}
+
+impl System {
+    /// Every host has revision 0, and host 0 has imported it.
+    fn start() -> Self {
+        let (term, sources) = (Arc::new(Mutex::new((0, Duration::ZERO))), [vec![Some(0)], vec![Some(0)]]);
+        let (list, hosts) = (Publisher::with_capacity(100), Vec::new());
+        let mut system = Self { list, term, hosts, sources, listed_revisions: [0; 2], has_replaced_host: false };
+        for index in 0..HOST_COUNT {
+            let (files, publisher_id) = (Publisher::with_capacity(1), index as u64);
+            let watcher = system.start_watcher(index, &files, publisher_id);
+            system.hosts.push(Host { files, publisher_id, watcher, revisions: [None; 2] });
+            (0..FEED_NAMES.len()).for_each(|feed| system.deliver_revision(index, feed, 0));
+        }
+        system.hosts[0].watcher.poll_directory();
+        system
+    }
+
+    fn start_watcher(&self, host_index: usize, files: &Publisher, publisher_id: u64) -> FeedWatcher {
+        let writer = HostWriter { writer: self.list.writer.clone(), term: self.term.clone(), host_index };
+        let (editor, write_versions) = ListEditor::new(Arc::new(writer), Default::default());
+        std::thread::spawn(write_versions);
+        create_watcher(files.get_directory(), files.get_directory(), publisher_id, &editor)
+    }
+
+    fn get_term(&self) -> (usize, Duration) {
+        *self.term.lock().unwrap()
+    }
+
+    /// Delivers the newest revision up to `max_revision`.
+    fn deliver_revision(&mut self, host_index: usize, feed: usize, max_revision: usize) {
+        let (revision, name) = (max_revision.min(self.sources[feed].len() - 1), FEED_NAMES[feed]);
+        let host = &mut self.hosts[host_index];
+        host.revisions[feed] = Some(revision);
+        match self.sources[feed][revision] {
+            Some(INVALID_CONTENTS) => host.files.write_file(name, "<html></html>"),
+            Some(contents) => host.files.write_file(name, format!("{name}-{contents}.example\n")),
+            None => drop(fs::remove_file(host.files.get_directory().join(name))),
+        }
+    }
+
+    fn get_listed_contents(&self, feed: usize) -> Option<usize> {
+        (0..INVALID_CONTENTS).find(|contents| self.list.is_listed(&format!("{}-{contents}.example/", FEED_NAMES[feed])))
+    }
+
+    /// Polls, and checks the promise.
+    fn poll_host(&mut self, host_index: usize) {
+        let (term, previous) = (self.get_term(), [0, 1].map(|feed| self.get_listed_contents(feed)));
+        let host = &self.hosts[host_index];
+        host.watcher.poll_directory();
+        for (feed, name) in FEED_NAMES.into_iter().enumerate() {
+            let (listed, revision) = (self.get_listed_contents(feed), host.revisions[feed].unwrap());
+            if listed != previous[feed] {
+                assert_eq!(listed, self.sources[feed][revision]);
+                assert!(revision > self.listed_revisions[feed], "{name}: revision {revision} is an old copy");
+            }
+            if term.0 == host_index && listed == self.sources[feed][revision] {
+                self.listed_revisions[feed] = self.listed_revisions[feed].max(revision);
+            } else if term.0 == host_index {
+                assert!(host.watcher.get_report().feeds[name].fault.is_some(), "{name} differs without a fault");
+            }
+        }
+        if self.get_term() != term {
+            self.poll_host(host_index);
+        }
+    }
+
+    fn apply_operation(&mut self, operation: Operation) {
+        let leader_index = self.get_term().0;
+        match operation {
+            Operation::Revise(feed, contents, hosts) => {
+                self.sources[feed].push(Some(contents));
+                for index in (0..HOST_COUNT).filter(|index| hosts[*index]) {
+                    self.deliver_revision(index, feed, usize::MAX);
+                }
+            }
+            Operation::Deliver(index, feed) => self.deliver_revision(index, feed, usize::MAX),
+            Operation::Poll(index) => self.poll_host(index),
+            Operation::Elect(index) => {
+                *self.term.lock().unwrap() = (index, advance_file_clock());
+                self.poll_host(index);
+            }
+            Operation::Restart(index) => {
+                let host = &self.hosts[index];
+                self.hosts[index].watcher = self.start_watcher(index, &host.files, host.publisher_id);
+                if index == leader_index {
+                    self.apply_operation(Operation::Elect(index));
+                }
+            }
+            Operation::Replace(index, revision) => {
+                (0..FEED_NAMES.len()).for_each(|feed| self.deliver_revision(index, feed, revision));
+                self.hosts[index].publisher_id += HOST_COUNT as u64;
+                self.has_replaced_host = true;
+                self.apply_operation(Operation::Restart(index));
+            }
+            Operation::ChangeMode(index, feed) => {
+                let path = self.hosts[index].files.get_directory().join(FEED_NAMES[feed]);
+                let _ = fs::set_permissions(path, fs::Permissions::from_mode(0o640));
+            }
+            Operation::Remove(feed) if self.get_listed_contents(feed).is_some() => {
+                self.listed_revisions[feed] = self.sources[feed].len();
+                self.sources[feed].push(None);
+                self.deliver_revision(leader_index, feed, usize::MAX);
+                self.hosts[leader_index].watcher.accept_feed(FEED_NAMES[feed], EditContext::default()).unwrap();
+            }
+            Operation::Remove(_) => {}
+        }
+    }
+
+    /// Polls every host until the leadership stays, which each feed delays by at most two rounds.
+    fn settle_leadership(&mut self) {
+        let terms: Vec<_> = (0..6 * HOST_COUNT)
+            .map(|step| {
+                self.poll_host(step % HOST_COUNT);
+                self.get_term()
+            })
+            .collect();
+        assert!(terms[4 * HOST_COUNT..].iter().all(|term| *term == self.get_term()), "the leadership moves: {terms:?}");
+    }
+}
+
+fn check_operations(operations: &[Operation], successor_index: usize) {
+    let mut system = System::start();
+    operations.iter().for_each(|operation| system.apply_operation(*operation));
+    system.settle_leadership();
+    // A revision that reaches every host just before a takeover applies, unless a host is lost. Then the next one does.
+    for contents in [1, 2] {
+        system.apply_operation(Operation::Revise(0, contents, [true; HOST_COUNT]));
+        if contents == 1 {
+            system.apply_operation(Operation::Elect(successor_index));
+        }
+        system.settle_leadership();
+        assert!(system.get_listed_contents(0) == Some(contents) || (contents == 1 && system.has_replaced_host));
+    }
+}
+
+#[test]
+fn successor_ignores_reverted_contents_that_the_last_importer_has_never_had() {
+    let revise = |contents, host| Operation::Revise(0, contents, std::array::from_fn(|index| index == host));
+    let operations =
+        [Operation::Poll(1), revise(1, 1), Operation::Poll(1), revise(0, 0), Operation::Poll(0), Operation::Elect(1)];
+    check_operations(&operations, 2);
+}
+
+#[test]
+fn two_importers_of_refused_files_take_over_only_once() {
+    let operations = [
+        // Host 1 becomes the importer of feed 1 only.
+        Operation::Revise(0, INVALID_CONTENTS, [true; HOST_COUNT]),
+        Operation::Elect(1),
+        Operation::Revise(1, INVALID_CONTENTS, [true; HOST_COUNT]),
+        Operation::Elect(2),
+    ];
+    check_operations(&operations, 0);
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig { rng_seed: prop::test_runner::RngSeed::Fixed(1), failure_persistence: None, ..ProptestConfig::with_cases(100) })]
+
+    #[test]
+    fn list_never_returns_to_an_older_revision(operations in vec(generate_operation(), 1..50), successor_index in 0..HOST_COUNT) {
+        check_operations(&operations, successor_index);
+    }
+}
