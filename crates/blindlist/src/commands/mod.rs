@@ -57,7 +57,7 @@ pub enum Command {
     /// Show which feeds list a URL, and resolve faults of the watched feed directory
     #[command(subcommand)]
     Feeds(feeds::Command),
-    /// Change the capacity of the list of a running deployment
+    /// Change the capacity of a running deployment, or the tick or stripes of a local cluster
     Resize(resize::Arguments),
     /// List and compare the saved versions
     #[command(subcommand)]
