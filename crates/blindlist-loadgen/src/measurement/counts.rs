@@ -24,8 +24,10 @@ pub(crate) struct RunCounts {
     /// The end of the measured window.
     pub duration: Duration,
     pub sample_interval: Duration,
-    /// See [`count_due_slots`](Self::count_due_slots).
+    /// See [`count_min_due_slots`](Self::count_min_due_slots).
     pub min_due_count: u64,
+    /// See [`count_mean_due_slots`](Self::count_mean_due_slots).
+    pub mean_due_count: u64,
     pub(super) statistics: Statistics,
     /// One at each multiple of `sample_interval` from time 0, and one at the end of the measured window.
     pub samples: Vec<Sample>,
@@ -42,8 +44,12 @@ pub struct Measurement {
     results: ResultSummary,
     #[serde(flatten)]
     totals: IntervalSummary,
-    /// The slots that were due and not on time, including those that clients without a version did not send.
+    /// A lower bound of the slots that were due and not on time. A session can skip one tick without raising it.
     missed_slots: u64,
+    /// The sessions' time divided by their tick, whether or not they sent.
+    due_slots: u64,
+    /// The slots on time, as a share of `due_slots`. The sessions' phases can move it to either side in a short run.
+    due_on_time_share: Option<f64>,
     /// UDP payload in both directions.
     bytes_per_client_per_second: f64,
     windows: Vec<Window>,
@@ -68,6 +74,7 @@ impl RunCounts {
         self.clients += other.clients;
         self.duration = self.duration.max(other.duration);
         self.min_due_count += other.min_due_count;
+        self.mean_due_count += other.mean_due_count;
         self.statistics.merge(&other.statistics);
         let sample_count = self.samples.len().max(other.samples.len());
         for samples in [&mut self.samples, &mut other.samples] {
@@ -78,10 +85,26 @@ impl RunCounts {
         self.samples.iter_mut().zip(&other.samples).for_each(|(sample, other)| sample.merge(other));
     }
 
-    /// Returns the slots of one process that are both sent and due within the window, whatever its sessions' phases.
+    /// Sets the due slots of one process from its samples. `link_profile` is the deployment's first.
+    pub fn set_due_counts(&mut self, link_profile: &LinkProfile) {
+        self.min_due_count = self.count_min_due_slots(link_profile);
+        self.mean_due_count = self.count_mean_due_slots(link_profile);
+    }
+
+    /// Returns the slots that are due within the window if the sessions' phases are spread evenly.
+    fn count_mean_due_slots(&self, link_profile: &LinkProfile) -> u64 {
+        let count_requests = |pair: &[Sample]| {
+            let rate = pair[0].sessions.compute_request_rate(link_profile.request_interval_ms);
+            rate * pair[1].offset.saturating_sub(pair[0].offset).as_secs_f64()
+        };
+        let request_count: f64 = self.samples.windows(2).map(count_requests).sum();
+        (request_count * f64::from(link_profile.slots_per_request)).round() as u64
+    }
+
+    /// Returns the slots that are both sent and due within the window, whatever its sessions' phases.
     ///
-    /// `link_profile` is the deployment's first. No slot is due while the sessions use several.
-    pub fn count_due_slots(&self, link_profile: &LinkProfile) -> u64 {
+    /// It counts none while the sessions use several link profiles.
+    fn count_min_due_slots(&self, link_profile: &LinkProfile) -> u64 {
         let find_profile = |sample: &Sample| sample.sessions.find_common_profile(link_profile.request_interval_ms);
         let periods = Vec::from_iter(self.samples.chunk_by(|left, right| find_profile(left) == find_profile(right)));
         let count_requests = |(index, samples): (usize, &&[Sample])| {
@@ -136,6 +159,8 @@ impl RunCounts {
             unanswered: self.statistics.unanswered,
             results: self.statistics.create_summary(),
             missed_slots: count_ended_slots(slots).max(self.min_due_count) - slots.on_time,
+            due_slots: self.mean_due_count,
+            due_on_time_share: (self.mean_due_count > 0).then(|| slots.on_time as f64 / self.mean_due_count as f64),
             bytes_per_client_per_second: compute_rate(byte_count / self.clients as f64, start, end),
             windows: (0..last_index).step_by(step).map(create_window).collect(),
             totals,

@@ -99,8 +99,9 @@ impl<'a> Monitor<'a> {
         write_json_line(writer, &line).and_then(|()| writer.flush()).map_err(wrap_file_error("write", path))
     }
 
-    pub fn into_counts(self) -> RunCounts {
-        RunCounts { min_due_count: self.counts.count_due_slots(self.pool.link_profile()), ..self.counts }
+    pub fn into_counts(mut self) -> RunCounts {
+        self.counts.set_due_counts(self.pool.link_profile());
+        self.counts
     }
 
     fn read_sample(&self, offset: Duration) -> Sample {

@@ -56,6 +56,14 @@ impl SessionCounts {
         self.link_profiles.entry(serial).or_insert(ProfileUse { tick_ms, clients: 0 }).clients += clients;
     }
 
+    /// Returns the requests per second that the started sessions send if none skips a tick.
+    pub fn compute_request_rate(&self, first_tick_ms: u32) -> f64 {
+        let moved_count: u64 = self.link_profiles.values().map(|usage| usage.clients).sum();
+        let first = ProfileUse { tick_ms: first_tick_ms, clients: self.started_clients.saturating_sub(moved_count) };
+        let usages = self.link_profiles.values().chain([&first]);
+        usages.map(|usage| 1000.0 * usage.clients as f64 / f64::from(usage.tick_ms)).sum()
+    }
+
     /// Returns the serial and the tick of the link profile of all sessions, or `None` while they use several.
     pub fn find_common_profile(&self, first_tick_ms: u32) -> Option<(u32, u32)> {
         let Some((&serial, usage)) = self.link_profiles.first_key_value() else { return Some((0, first_tick_ms)) };

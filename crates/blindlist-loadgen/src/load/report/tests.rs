@@ -32,7 +32,7 @@ fn create_record(clients: u64) -> LoadRecord {
     let mut counts = RunCounts::default();
     (counts.clients, counts.samples) = (clients as usize, (0..=SECONDS).map(create_sample).collect());
     (counts.duration, counts.sample_interval) = (duration, Duration::from_secs(1));
-    counts.min_due_count = counts.count_due_slots(&link_profile);
+    counts.set_due_counts(&link_profile);
     let parameters = RunParameters { link_profile, list: LIST, initial_step: 0, start_unix_ms: Some(1), duration };
     LoadRecord { parameters, counts, answers: AnswerCounts::default(), publications: None }
 }
@@ -195,7 +195,7 @@ fn merged_series_sums_a_late_process_and_one_that_ended_early() {
     early.counts.duration = Duration::from_secs(40);
     for record in [&mut late, &mut early] {
         record.counts.samples[30].results.harmless_refused = 2;
-        record.counts.min_due_count = record.counts.count_due_slots(&record.parameters.link_profile);
+        record.counts.set_due_counts(&record.parameters.link_profile);
     }
     assert_eq!((late.counts.min_due_count, early.counts.min_due_count), (440, 39));
     let file = tempfile::NamedTempFile::new().unwrap();
@@ -208,6 +208,23 @@ fn merged_series_sums_a_late_process_and_one_that_ended_early() {
     };
     let expected = json!([[10_000, 1, 1, 0], [30_000, 11, 11, 4], [41_000, 10, 10, 0], [70_000, 10, 10, 0]]);
     assert_eq!(json!([9, 29, 40, 69].map(get_fields)), expected);
+}
+
+#[test]
+fn due_slots_include_a_skipped_tick_and_follow_the_link_profile() {
+    let mut record = create_record(100);
+    for sample in &mut record.counts.samples[30..] {
+        sample.totals.slots.on_time -= 70;
+    }
+    let summary = json!(merge_records(&[record.clone(), record.clone()]).unwrap());
+    let figures = ["/missed_slots", "/due_slots", "/due_on_time_share"].map(|name| summary.pointer(name));
+    assert_eq!(json!(figures), json!([0, 14_000, 0.99]));
+    for sample in &mut record.counts.samples[60..] {
+        sample.sessions.link_profiles.entry(1).or_default().tick_ms = 500;
+        sample.sessions.link_profiles.entry(1).or_default().clients = 40;
+    }
+    record.counts.set_due_counts(&record.parameters.link_profile);
+    assert_eq!(record.counts.mean_due_count, 7400);
 }
 
 #[test]
