@@ -231,9 +231,10 @@ def check_answers(record, history, report):
         is_paused = find_faults(
             record, start - 0.1, end, lambda fault: fault["kind"] == "pause" and name in fault["names"]
         )
+        timeout, duration = check["timeout"] + get_move_seconds(record, start, end), end - start - SLACK_SECONDS
         report.require(
-            "AVA1 B5 the result arrives within check_timeout",
-            is_paused or end - start <= check["timeout"] + get_move_seconds(record, start, end) + SLACK_SECONDS,
+            "AVA1 B5 the result arrives within check_timeout, or twice that across a new version",
+            is_paused or duration <= timeout or duration <= 2 * timeout and has_version_change(record, check, end),
             check,
         )
         report.require(
@@ -316,10 +317,6 @@ def check_answers(record, history, report):
                 and result["code"] == "timeout"
                 and "verified_threat_type" in result
             )
-            # docs/protocol.md "Sending": a new version may meet two callers whose shares are nearly full.
-            if result["code"] == "timeout" and not lacks_detail and not is_disturbed and check["load"] == "overload":
-                is_disturbed = has_version_change(record, check, end)
-                outcomes["overload", "timeout without a decision, across a new version"] += bool(is_disturbed)
             if not is_disturbed and result["code"] != "queue_full" and not lacks_detail:
                 rule = (
                     "AVA7 an accepted check does not time out"

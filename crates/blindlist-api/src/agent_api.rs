@@ -88,8 +88,8 @@ impl From<Vec<u8>> for UrlBytes {
 #[serde(tag = "event", rename_all = "snake_case")]
 #[allow(missing_docs, reason = "the variants describe the fields")]
 pub enum Event {
-    /// The first line: the lookups that one caller may queue, the longest time until a check's result, and the longest
-    /// time of one lookup that is neither queued behind another nor repeated.
+    /// The first line: the lookups that one caller may queue, the timeout of a check, which new versions can double, and
+    /// the longest time of one lookup that is neither queued behind another nor repeated.
     Hello {
         queue_capacity: usize,
         check_timeout_ms: u64,
@@ -223,7 +223,7 @@ impl CheckStream {
             };
             let check_timeout = Duration::from_millis(check_timeout_ms);
             window = Window::new(queue_capacity / stripe_count.unwrap_or(NonZeroUsize::MIN), check_timeout);
-            reader.get_ref().set_read_timeout(Some(check_timeout + RESPONSE_MARGIN))?;
+            reader.get_ref().set_read_timeout(Some(2 * check_timeout + RESPONSE_MARGIN))?;
             Ok(reader)
         });
         (connection, window)

@@ -138,7 +138,7 @@ impl Checker {
         expiry.map_or(Duration::ZERO, |expiry| expiry - now.time)
     }
 
-    /// Returns how long a check may take before it is refused.
+    /// Returns how long a check may take before it is refused, or half of that if new versions restart it.
     pub fn get_check_timeout(&self) -> Duration {
         self.get_shared().get_timeout()
     }

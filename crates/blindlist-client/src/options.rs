@@ -11,6 +11,7 @@ use crate::{Fetcher, SharedFilters};
 #[derive(Clone, Debug)]
 pub struct ClientOptions {
     /// A check is refused this long after its submission. The queue holds what the slots carry in half of it.
+    /// A check that new versions have delayed, and none of whose slots has failed, has twice that time.
     ///
     /// The default is 3 s, or longer if the client has too few slots for the largest URL, a tick above 300 ms, or a
     /// deadline that leaves no time to repeat a lost slot.

@@ -49,7 +49,7 @@ check_planted_bug longer-lease-wins blindlist-client/src/versions/mod.rs \
     'get_expiry(version)).min()' 'get_expiry(version)).max()' \
     inflated_validity 'promise: Freshness'
 check_planted_bug unbounded-queue blindlist-client/src/queue/mod.rs \
-    'if check.is_admitted {' 'if true {' \
+    'if check.admission_version.is_some() {' 'if true {' \
     overload_fills_every_slot 'promise: Overload'
 check_planted_bug chunks-of-two-versions blindlist-client/src/queue/details.rs \
     'self.0.extract_if(.., |detail| !keeps_sent || detail.get_unsent_chunks() != 0).collect()' \

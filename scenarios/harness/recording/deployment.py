@@ -208,7 +208,7 @@ class Deployment(FaultInjector):
         """Stops the load, waits for every result, kills all nodes, exports what their disks hold, and writes record.json."""
         self.stop_publishing()
         self.is_checking = False
-        timeout_seconds = max(agent.check_timeout_seconds for agent in self.agents.values()) + 3
+        timeout_seconds = 2 * max(agent.check_timeout_seconds for agent in self.agents.values()) + 3
         wait_until(
             lambda: all(check["results"] or check.get("is_aborted") for check in self.record["checks"]),
             timeout_seconds,

@@ -60,12 +60,15 @@ pub(crate) struct Check {
     /// Whether the plan has applied the exceptions of the version that it looks up.
     pub has_applied_exceptions: bool,
     pub start_time: Time,
+    /// The time for which its lookups are admitted and scheduled.
     pub deadline: Time,
+    /// Whether a new version has made it miss `deadline`, so that it has its timeout once more.
+    pub(super) is_extended: bool,
     /// The position in the order of submission, from when the queue has accepted the check.
     pub(super) serial: Option<u64>,
     pub(super) attempt: u32,
-    /// Whether an attempt has had lookups in the queue. Later attempts then need no room.
-    pub(super) is_admitted: bool,
+    /// The version of the first attempt that had lookups in the queue. Later attempts need no room.
+    pub(super) admission_version: Option<u64>,
     /// The queue's `overtake_count` from which one more lookup that overtakes this check could make it time out.
     pub(super) overtake_limit: u64,
     /// The number of the version that this attempt looks up.
@@ -110,9 +113,10 @@ impl Check {
             url,
             start_time: Time(0),
             deadline,
+            is_extended: false,
             serial: None,
             attempt: 0,
-            is_admitted: false,
+            admission_version: None,
             overtake_limit: u64::MAX,
             version: 0,
             remaining_count: 0,
@@ -128,6 +132,22 @@ impl Check {
 
     pub fn is_cancellable_as(&self, caller: CallerId, id: u64) -> bool {
         self.mode == CheckMode::Cancellable && (self.caller, self.id) == (caller, id)
+    }
+
+    /// Returns when the check is refused.
+    pub fn get_expiry(&self) -> Time {
+        if self.is_extended { self.get_extended_deadline() } else { self.deadline }
+    }
+
+    pub(super) fn get_extended_deadline(&self) -> Time {
+        self.deadline + (self.deadline - self.start_time)
+    }
+
+    /// Returns whether the links, which now name `version`, have changed it since the admission, and no slot has failed.
+    pub(super) fn may_extend(&self, version: u64) -> bool {
+        !self.is_extended
+            && self.refusal == Refusal::Timeout
+            && self.admission_version.is_some_and(|number| number != version)
     }
 
     pub fn get_hashes(&self) -> &[Hash] {
@@ -210,8 +230,11 @@ impl Check {
         let match_indices = self.findings.list_threat_indices();
         let has_excess = match_indices.len() + targets.len() > capacity;
         // After a restart, the lookups must fit the slots for which the client is sure to keep a version.
-        let capacity =
-            if self.is_admitted { capacity.min((capacity / 2).max(RUN_SLOT_COUNT as usize)) } else { capacity };
+        let capacity = if self.admission_version.is_some() {
+            capacity.min((capacity / 2).max(RUN_SLOT_COUNT as usize))
+        } else {
+            capacity
+        };
         let capacity = if has_excess {
             let is_target = |hash: &Hash| targets.iter().any(|target| target.hash == *hash);
             let hashes = self.get_hashes().iter().enumerate();

@@ -56,8 +56,10 @@ pub(crate) struct CheckQueue {
     pub answered_version: AnsweredVersion,
     /// Set while every check is refused at once.
     global_refusal: Option<Refusal>,
-    /// By serial, which is the order of submission and so of deadlines.
+    /// By serial, which is the order of submission.
     checks: BTreeMap<u64, Check>,
+    /// The expiry and the serial of each check.
+    expiries: BTreeSet<(Time, u64)>,
     next_serial: u64,
     /// The checks that wait for a fresh version, for its prefilter, or to be planned for them.
     unplanned: Vec<Waiter>,
@@ -82,6 +84,7 @@ impl CheckQueue {
             answered_version: AnsweredVersion::default(),
             global_refusal: None,
             checks: BTreeMap::new(),
+            expiries: BTreeSet::new(),
             next_serial: 0,
             unplanned: Vec::new(),
             deferred: DeferredWork::default(),
@@ -99,7 +102,12 @@ impl CheckQueue {
     /// Follows a change of the link profile. Every queued check stays, for at least `timeout` from its start.
     pub fn set_slot_rate(&mut self, slot_rate: SlotRate, capacity: usize, timeout: Duration) {
         (self.slot_rate, self.capacity) = (slot_rate, capacity);
-        self.checks.values_mut().for_each(|check| check.deadline = check.deadline.max(check.start_time + timeout));
+        self.update_expiries(|check| check.deadline = check.deadline.max(check.start_time + timeout));
+    }
+
+    fn update_expiries(&mut self, update: impl FnMut(&mut Check)) {
+        self.checks.values_mut().for_each(update);
+        self.expiries = self.checks.iter().map(|(&serial, check)| (check.get_expiry(), serial)).collect();
     }
 
     /// Returns the number of the current version if it is fresh at `now`.
@@ -138,7 +146,7 @@ impl CheckQueue {
             check.remove_disproved_matches(targets);
         }
         check.report_suspected(now);
-        let repeats_detail = self.slot_rate.stripe_count > 1 && check.is_decided();
+        let repeats_detail = self.repeats_only_details(&check);
         if let Some(targets) = &mut targets {
             // The slots for which the client is sure to keep a version suffice for one long record.
             let is_short_of_time = !self.slot_rate.can_collect_twice(targets.len(), check.deadline - now);
@@ -160,7 +168,8 @@ impl CheckQueue {
         let waiter = Waiter { check_serial, attempt: check.attempt };
         let caller = self.callers.entry(check.caller).or_default();
         if let Some(mut targets) = targets {
-            (check.remaining_count, check.is_admitted) = (targets.len(), true);
+            check.remaining_count = targets.len();
+            check.admission_version.get_or_insert(version);
             if repeats_detail {
                 details.extend(targets.drain(..).map(|target| (target, None)));
             }
@@ -174,9 +183,12 @@ impl CheckQueue {
             self.unplanned.push(waiter);
         }
         caller.last_used = now;
-        caller.check_weight += check.get_weight();
-        self.overtake_limits.insert((check.overtake_limit, check_serial));
-        self.checks.insert(check_serial, check);
+        self.insert_check(check_serial, check);
+    }
+
+    /// Returns whether the lookups of `check` follow its decision, and so take only the slots that no other decision needs.
+    fn repeats_only_details(&self, check: &Check) -> bool {
+        self.slot_rate.stripe_count > 1 && check.is_decided()
     }
 
     /// Withdraws the unsent lookups, because the version or the prefilter that they were planned for has changed.
@@ -204,7 +216,7 @@ impl CheckQueue {
     pub fn set_global_refusal(&mut self, now: Time, reason: Option<Refusal>) {
         self.global_refusal = reason;
         if let Some(reason) = reason {
-            self.checks.values_mut().for_each(|check| (check.deadline, check.refusal) = (now, reason));
+            self.update_expiries(|check| (check.deadline, check.is_extended, check.refusal) = (now, false, reason));
             self.expire_checks(now);
         }
     }
@@ -231,15 +243,22 @@ impl CheckQueue {
         Some(Lookup { caller, version, target: self.callers.get_mut(&caller)?.queue.pop_front()?, detail_stripe: None })
     }
 
-    /// Refuses the checks whose deadline has passed.
+    /// Refuses the checks that have expired, or extends those that have lost slots to new versions.
+    ///
+    /// Admission cannot reserve those slots, since it does not know how many versions will follow.
     pub fn expire_checks(&mut self, now: Time) {
         let check_count = self.checks.len();
         let has_version = self.get_fresh_version(now).is_some();
-        while let Some((&serial, _)) = self.checks.first_key_value().filter(|(_, check)| check.deadline <= now) {
+        while let Some(&(_, serial)) = self.expiries.first().filter(|&&(expiry, _)| expiry <= now) {
             if self.answer_with_whole_records(now, serial, self.version) {
                 continue;
             }
-            let Some(check) = self.remove_check(serial) else { break };
+            let Some(mut check) = self.remove_check(serial) else { break };
+            if has_version && check.may_extend(self.version.number) {
+                (check.is_extended, check.overtake_limit) = (true, 0);
+                self.insert_check(serial, check);
+                continue;
+            }
             let reason = if has_version || self.global_refusal.is_some() {
                 check.refusal
             } else {
@@ -252,9 +271,9 @@ impl CheckQueue {
         }
     }
 
-    /// Returns the earliest deadline of a check.
+    /// Returns the earliest expiry of a check.
     pub fn get_next_deadline(&self) -> Option<Time> {
-        self.checks.first_key_value().map(|(_, check)| check.deadline)
+        self.expiries.first().map(|&(expiry, _)| expiry)
     }
 
     /// Refuses the oldest check of `caller` with `check_id`, if there is one, and withdraws its unsent lookups.
@@ -307,12 +326,8 @@ impl CheckQueue {
         if check.mode == CheckMode::Local {
             return Err(Refusal::Timeout);
         }
-        if check.is_admitted {
-            // Its repeated lookups use the spare slots.
-            let required_count = self.count_queued_lookups() + targets.len();
-            let spare_count = self.slot_rate.count_slots(check.deadline - now).saturating_sub(required_count);
-            check.overtake_limit = self.overtake_count + spare_count as u64;
-            return Ok(());
+        if check.admission_version.is_some() {
+            return self.admit_restart(now, check, targets.len());
         }
         let caller = self.callers.get(&check.caller);
         let is_new = |target| caller.is_none_or(|caller| !caller.waiters.contains_key(&(self.version.number, target)));
@@ -338,6 +353,20 @@ impl CheckQueue {
         if is_full { Err(Refusal::QueueFull) } else { Ok(()) }
     }
 
+    /// Gives the `lookup_count` repeated lookups of `check` the spare slots, and then those of its extension.
+    ///
+    /// A check that cannot reach its decision even then is refused at once, and leaves its slots to the later ones.
+    fn admit_restart(&self, now: Time, check: &mut Check, lookup_count: usize) -> Result<(), Refusal> {
+        let required_count = self.count_queued_lookups() + lookup_count;
+        let spare_count = self.slot_rate.count_slots(check.deadline - now).saturating_sub(required_count);
+        check.overtake_limit = self.overtake_count + spare_count as u64;
+        let slot_count = self.slot_rate.count_slots(check.get_extended_deadline() - now);
+        // The queue may have the lookups of later checks, which this one precedes.
+        let earlier_counts = self.checks.range(..check.serial.unwrap_or(0)).map(|(_, earlier)| earlier.remaining_count);
+        let has_room = required_count <= slot_count || earlier_counts.sum::<usize>() + lookup_count <= slot_count;
+        if has_room || self.repeats_only_details(check) { Ok(()) } else { Err(Refusal::QueueFull) }
+    }
+
     /// Makes room for one more caller by dropping the caches of the least recently used idle ones.
     fn evict_idle_callers(&mut self) -> Result<(), Refusal> {
         while self.callers.len() >= MAX_CALLERS {
@@ -348,8 +377,16 @@ impl CheckQueue {
         Ok(())
     }
 
+    fn insert_check(&mut self, check_serial: u64, check: Check) {
+        self.expiries.insert((check.get_expiry(), check_serial));
+        self.overtake_limits.insert((check.overtake_limit, check_serial));
+        self.callers.entry(check.caller).and_modify(|caller| caller.check_weight += check.get_weight());
+        self.checks.insert(check_serial, check);
+    }
+
     fn remove_check(&mut self, check_serial: u64) -> Option<Check> {
         let check = self.checks.remove(&check_serial)?;
+        self.expiries.remove(&(check.get_expiry(), check_serial));
         self.overtake_limits.remove(&(check.overtake_limit, check_serial));
         self.callers.entry(check.caller).and_modify(|caller| caller.check_weight -= check.get_weight());
         Some(check)

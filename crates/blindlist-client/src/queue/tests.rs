@@ -1,3 +1,4 @@
+mod new_versions;
 mod stripes;
 
 use std::collections::BTreeSet;
@@ -53,8 +54,14 @@ impl Fixture {
     }
 
     fn submit(&mut self, id: u64, caller: u64, url: &str) {
-        let url = blindlist_url::CheckTarget::parse(url.as_bytes()).unwrap();
-        self.plan_check(Check::new(id, CallerId(caller), url, self.now + TIMEOUT, self.sender.clone()));
+        self.plan_check(self.create_check(id, caller, url));
+    }
+
+    fn create_check(&self, id: u64, caller: u64, url: &str) -> Check {
+        let target = blindlist_url::CheckTarget::parse(url.as_bytes()).unwrap();
+        let mut check = Check::new(id, CallerId(caller), target, self.now + TIMEOUT, self.sender.clone());
+        check.start_time = self.now;
+        check
     }
 
     /// Submits `check` as a client without a prefilter does.
@@ -128,8 +135,7 @@ fn verified_absence_suppresses_suspected_for_its_caller_and_version_only() {
         hosts.find(|host| is_listed(1, &hash_expression(host)) == expected).unwrap()
     };
     let is_suspected = |fixture: &mut Fixture, caller: u64, url: &str| {
-        let target = blindlist_url::CheckTarget::parse(url.as_bytes()).unwrap();
-        let mut check = Check::new(0, CallerId(caller), target, fixture.now + TIMEOUT, fixture.sender.clone());
+        let mut check = fixture.create_check(0, caller, url);
         match_every_expression(&mut check);
         fixture.plan_check(check);
         let lookups = fixture.take_lookups(10);
@@ -220,43 +226,6 @@ fn largest_check_of_one_caller_leaves_the_share_of_a_second() {
     fixture.submit(0, 0, "a.test/b/c/d/e");
     fixture.submit(1, 1, "f.test");
     assert_eq!((fixture.take_outcomes(), fixture.queue.count_queued_lookups()), (Vec::new(), 6));
-}
-
-/// Submits `checks`, each a caller and a URL, to a queue like that of `fleet`, and asserts that every accepted one is answered.
-///
-/// A new version follows each slot in `change_indices`.
-fn assert_accepted_checks_finish(checks: &[(u64, &str)], change_indices: &[u32]) {
-    let (mut fixture, tick) = (Fixture::new(5), TIMEOUT / 10);
-    fixture.queue.slot_rate =
-        SlotRate { stripe_count: 1, request_interval: tick, slots_per_request: 1, deadline: tick / 10 };
-    (0..).zip(checks).for_each(|(id, &(caller, url))| fixture.submit(id, caller, url));
-    let accepted_count = checks.len() - fixture.take_outcomes().len();
-    assert_ne!(accepted_count, 0);
-    for slot_index in 0..10 {
-        fixture.now += tick;
-        fixture.queue.expire_checks(fixture.now);
-        let lookups = fixture.take_lookups(1);
-        fixture.answer(&lookups);
-        fixture.set_version(1 + change_indices.iter().filter(|&&index| index <= slot_index).count() as u64);
-    }
-    let answer_count = fixture.take_outcomes().iter().filter(|(_, outcome)| outcome.is_ok()).count();
-    assert_eq!(answer_count, accepted_count, "an accepted check has timed out: change_indices={change_indices:?}");
-}
-
-#[test]
-#[should_panic(expected = "an accepted check has timed out")]
-fn known_issue_843_full_shares_of_two_callers_finish_despite_a_new_version() {
-    for change_index in 0..10 {
-        assert_accepted_checks_finish(&[(0, "a.b.test/c"), (0, "d.test"), (1, "e.test/f")], &[change_index]);
-    }
-}
-
-#[test]
-#[should_panic(expected = "an accepted check has timed out")]
-fn known_issue_843_accepted_checks_finish_despite_a_new_version_every_four_slots() {
-    for first_index in 0..4 {
-        assert_accepted_checks_finish(&[(0, "a.test/b/c/d/e")], &[first_index, first_index + 4, first_index + 8]);
-    }
 }
 
 #[test]
@@ -359,7 +328,7 @@ fn random_operations_give_each_check_one_result_that_is_exact_for_its_version() 
             }
             fixture.set_version(version);
         }
-        fixture.queue.expire_checks(fixture.now + TIMEOUT);
+        fixture.queue.expire_checks(fixture.now + 2 * TIMEOUT);
         let mut results = fixture.take_results();
         results.sort_by_key(|&(id, _)| id);
         assert!(results.iter().map(|&(id, _)| id).eq(0..urls.len() as u64), "seed {seed}");

@@ -94,7 +94,7 @@ impl PendingReads {
 
     pub fn get_next_deadline(&self) -> Option<Time> {
         let readers = lock(&self.readers);
-        readers.by_caller.values().flat_map(|reader| &reader.checks).map(|(_, check)| check.deadline).min()
+        readers.by_caller.values().flat_map(|reader| &reader.checks).map(|(_, check)| check.get_expiry()).min()
     }
 
     fn run_reader(&self, caller: CallerId) {

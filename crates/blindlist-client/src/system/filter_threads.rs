@@ -56,7 +56,7 @@ pub(super) fn spawn_queue_worker(shared: &Arc<ClientState>) -> io::Result<JoinHa
             let deadline = state.queue.get_next_deadline();
             drop(state);
             let (reads, now) = (&thread_shared.reads, read_clock().time);
-            reads.refuse_checks(now, Refusal::Timeout, usize::MAX, |check| check.deadline <= now);
+            reads.refuse_checks(now, Refusal::Timeout, usize::MAX, |check| check.get_expiry() <= now);
             park_until(deadline.into_iter().chain(reads.get_next_deadline()).min());
         }
     })

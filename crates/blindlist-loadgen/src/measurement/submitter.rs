@@ -76,7 +76,7 @@ impl<'a, S: CheckStream> Submitter<'a, S> {
                     check_id += 1;
                     checker.submit_check(now, CallerId::default(), check_id, check.url.as_bytes(), &sender);
                     let submitted = self.clock.get_offset(now.time);
-                    result_deadline = now.time + checker.get_check_timeout().mul_f64(1.1) + RESULT_GRACE_PERIOD;
+                    result_deadline = now.time + checker.get_check_timeout().mul_f64(2.1) + RESULT_GRACE_PERIOD;
                     self.pending.insert(
                         check_id,
                         PendingCheck {

@@ -4,12 +4,13 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use crate::Cluster;
+use crate::ledger::Ledger;
 use crate::workload::{CALLER_COUNT, Workload};
 
 /// A client notices an expired check within a tick and this long.
 const EXPIRY_SLACK: Duration = Duration::from_millis(1100);
 
-pub(crate) fn check_queues(cluster: &Cluster, workload: &Workload) -> Result<(), String> {
+pub(crate) fn check_queues(cluster: &Cluster, ledger: &Ledger, workload: &Workload) -> Result<(), String> {
     let link_profile = cluster.link_profile();
     let mut oldest_checks: BTreeMap<_, _> = cluster.list_clients().into_iter().map(|host| (host, None)).collect();
     for check in workload.iter_pending() {
@@ -32,8 +33,10 @@ pub(crate) fn check_queues(cluster: &Cluster, workload: &Workload) -> Result<(),
             ));
         }
         let Some(check) = oldest_check else { continue };
-        let deadline =
-            (check.submit_time + client.max_check_timeout.max(client.checker.get_check_timeout())).max(running_since);
+        // Only a check that a new version may have restarted has its timeout twice.
+        let timeout_count = 1 + u32::from(check.version_number != Some(ledger.get_newest_number()));
+        let timeout = client.max_check_timeout.max(client.checker.get_check_timeout()) * timeout_count;
+        let deadline = (check.submit_time + timeout).max(running_since);
         if cluster.get_time() > deadline + link_profile.request_interval() + EXPIRY_SLACK {
             let age = cluster.get_time() - check.submit_time;
             return Err(format!("{} has no result for {} after {age:?}", cluster.get_name(host), check.url));

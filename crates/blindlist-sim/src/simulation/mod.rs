@@ -266,14 +266,16 @@ impl Simulation {
         })?;
         let client = self.cluster.get_client(self.cluster.list_clients()[0]).expect("every client has recovered");
         let check_timeout = client.checker.get_check_timeout();
-        // Checks of an overload may wait in the queues until their timeout.
-        self.run_for(self.overload_time.map_or(Duration::ZERO, |time| time + check_timeout - self.cluster.get_time()))?;
+        // Checks of an overload may wait in the queues until their timeout, which new versions can double.
+        self.run_for(
+            self.overload_time.map_or(Duration::ZERO, |time| time + 2 * check_timeout - self.cluster.get_time()),
+        )?;
         self.strict_since.get_or_insert(self.cluster.get_time());
         self.workload.submit_final_checks(&self.cluster);
         let (number, submit_time) = (self.get_saved_version(), self.cluster.get_time());
         let duration = check_timeout + 2 * self.cluster.link_profile().request_interval();
         self.run_for(duration.min(MAX_FINAL_PERIOD))?;
-        self.wait_until("result of every check", duration, |simulation| {
+        self.wait_until("result of every check", duration + check_timeout, |simulation| {
             simulation.workload.iter_pending().next().is_none_or(|oldest| oldest.submit_time > submit_time)
         })?;
         let numbers = self.ledger.list_retained_numbers(number);

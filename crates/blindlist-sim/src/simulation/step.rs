@@ -152,7 +152,7 @@ impl Simulation {
             self.check_result(&check, &result, time)?;
             self.awaited_results.entry(id).and_modify(|awaited| *awaited = Some(result));
         }
-        self.require_promise(Promise::Overload, checkers::check_queues(&self.cluster, &self.workload))
+        self.require_promise(Promise::Overload, checkers::check_queues(&self.cluster, &self.ledger, &self.workload))
     }
 
     fn check_result(&mut self, check: &PendingCheck, result: &CheckResult, time: Time) -> Result<(), Violation> {

@@ -170,3 +170,9 @@ fn short_freshness_bound_leaves_room_for_four_slots_on_a_superseded_version() {
 fn prefilter_ahead_of_the_slots_is_not_overruled_by_their_cache() {
     run_seed(401_675).unwrap();
 }
+
+/// Six versions within 14 ticks restart a check, whose last slot leaves after its first timeout.
+#[test]
+fn check_that_new_versions_restart_does_not_time_out() {
+    run_seed(40_400_341).unwrap();
+}

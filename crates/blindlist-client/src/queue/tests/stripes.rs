@@ -43,8 +43,7 @@ impl StripedFixture {
     }
 
     fn submit(&mut self, id: u64, caller: u64, url: &str) {
-        let url = blindlist_url::CheckTarget::parse(url.as_bytes()).unwrap();
-        self.plan_check(Check::new(id, CallerId(caller), url, self.fixture.now + TIMEOUT, self.fixture.sender.clone()));
+        self.plan_check(self.fixture.create_check(id, caller, url));
     }
 
     fn set_version(&mut self, number: u64) {
@@ -159,6 +158,28 @@ fn two_long_details_are_both_listed_or_else_the_most_specific_one() {
         let (version, details) = list_details(&result);
         let expected = [200, 199].map(|size| create_detail(version, size));
         assert_eq!(details, expected[..if change_tick == 8 { 2 } else { 1 }], "change_tick={change_tick}");
+    }
+}
+
+#[test]
+fn overlapping_long_details_are_both_answered_despite_frequent_versions() {
+    for interval in 4..10 {
+        for (first_tick, delay) in (0..interval).flat_map(|tick| (0..4).map(move |delay| (tick, delay))) {
+            let mut fixture = StripedFixture::new(&[("a.test/", 200), ("b.test/", 200)], 0);
+            fixture.submit(0, 0, "a.test");
+            for tick in 0..24 {
+                if tick == delay {
+                    fixture.submit(1, 0, "b.test");
+                }
+                fixture.run_ticks(1);
+                fixture.set_version(1 + (tick + interval - first_tick) / interval);
+            }
+            let outcomes = fixture.fixture.take_outcomes();
+            assert!(
+                matches!(outcomes[..], [(_, Ok(_)), (_, Ok(_))]),
+                "interval={interval} first_tick={first_tick} delay={delay} outcomes={outcomes:?}"
+            );
+        }
     }
 }
 
