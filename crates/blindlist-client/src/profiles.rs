@@ -109,11 +109,8 @@ impl ProfileTracker {
         random: &mut dyn Random,
     ) -> Option<LinkProfile> {
         let profiles = self.profiles.as_ref().filter(|_| !self.is_outdated() && !self.is_statement_pending)?;
-        let is_common = |profile: &&LinkProfile| {
-            let mut pairs = links.iter().zip(self.get_listings());
-            Some(profile.serial) != excluded_serial
-                && pairs.all(|(link, listing)| link.has_group_in(&listing.get_groups(profile.serial)))
-        };
+        let is_common =
+            |profile: &&LinkProfile| Some(profile.serial) != excluded_serial && self.has_groups(links, profile.serial);
         let (previous, newest) =
             (profiles.previous.as_ref().filter(is_common), Some(&profiles.newest).filter(is_common));
         match previous.and(newest) {
@@ -121,6 +118,19 @@ impl ProfileTracker {
             _ => previous.or(newest),
         }
         .cloned()
+    }
+
+    /// Returns whether both `links` have a group for one of the listed profiles, which need not have been fetched.
+    pub fn has_common_profile(&self, links: &[OperatorLink; 2]) -> bool {
+        let [ProfileListing { newest_serial, .. }, _] = self.get_listings();
+        (newest_serial.saturating_sub(1)..=newest_serial).any(|serial| self.has_groups(links, serial))
+    }
+
+    fn has_groups(&self, links: &[OperatorLink; 2], profile_serial: u32) -> bool {
+        links
+            .iter()
+            .zip(self.get_listings())
+            .all(|(link, listing)| link.has_group_in(&listing.get_groups(profile_serial)))
     }
 
     fn get_serial(&self) -> u32 {

@@ -50,6 +50,8 @@ pub(super) enum Mode {
 pub(super) enum JoinReason {
     /// Many clients may start together, so the first slot has a random phase within the tick.
     Start,
+    /// A group drains. The first slot leaves when it was `due` anyway, if the tick is still `interval`. Otherwise, as after `Start`.
+    Drain { due: Time, interval: Duration },
     /// The time of the change is as good a phase as a random one, so the first slot follows the admission.
     NetworkChange,
     /// A frontend has answered a retry. The first slot follows the admission, and no further retries do. The second has
@@ -95,8 +97,10 @@ impl ClientNode {
         };
         let join_time = JOIN_TIMEOUT - (timeout - now);
         // A first slot that follows at once also presents the ticket to both members.
-        let is_complete =
-            if reason == JoinReason::Start { OperatorLink::has_common_ticket } else { OperatorLink::is_connected };
+        let is_complete = match reason {
+            JoinReason::Start | JoinReason::Drain { .. } => OperatorLink::has_common_ticket,
+            JoinReason::NetworkChange | JoinReason::Recovery => OperatorLink::is_connected,
+        };
         let has_downloads = self.versions.get_pending_update_number().is_some()
             || self.directories.iter().any(DirectoryTracker::is_fetching);
         let is_joined = (self.links.iter().all(is_complete) || is_admitted && join_time >= MEMBER_JOIN_TIME)
@@ -119,7 +123,12 @@ impl ClientNode {
             // Few clients need streams, and they have waited for UDP already.
             (self.mode, self.schedule) = (Mode::Querying, Schedule::new(now + request_interval, request_interval));
         } else if is_joined || now >= timeout {
-            self.set_mode(Mode::Querying, now, request_interval);
+            match reason {
+                JoinReason::Drain { due, interval } if interval == request_interval && now < due => {
+                    (self.mode, self.schedule) = (Mode::Querying, Schedule::new(due, interval));
+                }
+                _ => self.set_mode(Mode::Querying, now, request_interval),
+            }
             self.exchange_time = now;
             return true;
         }

@@ -44,11 +44,15 @@ impl ClientNode {
         self.filter_deadline = now + VERSION_TIMEOUT;
     }
 
+    pub(super) fn expire_slots(&mut self, now: Time) {
+        self.slots.expire_requests(now, self.links.each_ref().map(OperatorLink::get_serving_mask));
+    }
+
     /// Gives the queue the version and the outcomes, and takes a lookup, if there is one, for each of `lookup_count` slots.
     ///
     /// Returns `None` if another thread holds a lock.
     pub(super) fn exchange_with_queue(&mut self, now: Time, lookup_count: usize) -> Option<Vec<Option<Lookup>>> {
-        self.slots.expire_requests(now, self.links.each_ref().map(OperatorLink::get_serving_mask));
+        self.expire_slots(now);
         let mut state = try_lock(&self.shared.state)?;
         let (link_profile, is_moving) = (self.link_profile(), self.profile_state != ProfileState::Settled);
         let has_changed = (&state.link_profile, state.is_moving) != (link_profile, is_moving);

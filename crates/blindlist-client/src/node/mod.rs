@@ -300,6 +300,9 @@ impl Node for ClientNode {
                     self.accept_download(now);
                     self.update_version(now.time);
                 }
+                // Before the exchange, whose duration depends on the checks.
+                self.expire_slots(now.time);
+                self.leave_drained_group(now.time);
                 if self.exchange_with_queue(now.time, 0).is_none() {
                     self.exchange_time = now.time + LOCK_RETRY_INTERVAL;
                 }

@@ -1,8 +1,8 @@
 //! The move of both links to another link profile. The queue, the prefilter, the version and the port stay.
 //!
 //! A client draws its profile once on new links, and again only when one of its groups drains, when all are full, or when
-//! the profile turns out to be a retired root's. It sends no slot from then until both new groups have admitted it. If
-//! there are none, and the drain outlasts the move timeout, it uses the draining groups again. Every decision follows
+//! the profile turns out to be a retired root's. It sends no slot from then until both new groups have admitted it, which
+//! with a long tick happens between two slots. If there are none, and the drain outlasts the move timeout, it uses the draining groups again. Every decision follows
 //! from time and from received messages.
 
 use std::sync::Arc;
@@ -55,8 +55,24 @@ impl ClientNode {
             .any(|(listing, link)| !link.is_in_groups(&listing.get_groups(self.link_profile().serial)))
     }
 
-    /// Follows the frontends' listings. Returns whether the client has a new schedule, so that the current tick is dropped.
-    pub(super) fn update_profile(&mut self, now: Time) -> bool {
+    /// Joins other groups as soon as the slots of a drained one are answered, so that the next tick has its slots.
+    ///
+    /// Without any such groups the client waits for that tick, by which its own has most likely restarted.
+    pub(super) fn leave_drained_group(&mut self, now: Time) {
+        let is_idle = (self.mode, self.profile_state) == (Mode::Querying, ProfileState::Settled)
+            && self.link_profile().has_long_tick()
+            && !self.slots.has_requests();
+        if is_idle
+            && self.is_group_drained()
+            && self.profiles.as_ref().is_some_and(|profiles| profiles.has_common_profile(&self.links))
+        {
+            let (due, interval) = (self.schedule.get_next_deadline(), self.schedule.get_interval());
+            self.update_profile(now, JoinReason::Drain { due, interval });
+        }
+    }
+
+    /// Follows the frontends' listings. Returns whether the client joins for `reason`, so that the current tick is dropped.
+    pub(super) fn update_profile(&mut self, now: Time, reason: JoinReason) -> bool {
         let Some(listings) = self.profiles.as_ref().map(|profiles| profiles.get_listings()) else { return false };
         let (previous_state, previous_serial) = (self.profile_state, self.link_profile().serial);
         let is_drained = self.is_group_drained();
@@ -116,7 +132,7 @@ impl ClientNode {
             mode => has_new_profile || is_interrupted && mode == Mode::Querying && self.has_join_phase(),
         };
         if must_join {
-            self.start_joining(now, JoinReason::Start);
+            self.start_joining(now, reason);
         }
         must_join
     }

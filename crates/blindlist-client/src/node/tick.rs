@@ -88,7 +88,7 @@ impl ClientNode {
             link.check_members(now, intent, newest_numbers[link.operator.other().index()], &mut *self.random);
         }
         self.update_version(now);
-        if self.update_profile(now) || self.update_mode(now) {
+        if self.update_profile(now, JoinReason::Start) || self.update_mode(now) {
             return;
         }
         // Keys are ready before the send time, which is drawn before the queue is read.

@@ -72,6 +72,58 @@ fn change_and_its_reversal_cost_no_slot_and_no_check() -> TestResult {
     Ok(())
 }
 
+/// One slot of a client is due in every tick of its present profile, whether or not it sends that slot.
+#[test]
+fn change_of_the_tick_leaves_no_due_slot_unsent() -> TestResult {
+    // A move takes the response that announces the drain, and a join. The gaps are sampled once a second.
+    let (first_tick, move_time, tolerance) = (30 * SECOND, 6 * SECOND, SECOND * 3 / 2);
+    for (seed, new_tick_ms) in [(13, 20_000), (14, 40_000)] {
+        let change = ProfileChange { request_interval_ms: Some(new_tick_ms), ..NEW_TICK };
+        let mut parameters = Parameters::default();
+        parameters.use_fleet_links(first_tick.as_millis() as u32);
+        parameters.use_profile_change(change);
+        (parameters.profile_change, parameters.client_count) = (None, 60);
+        (parameters.spec.settings.groups_per_cell, parameters.spec.settings.leases_per_group) = (4, 400);
+        let mut simulation = Simulation::start(seed, parameters)?;
+        simulation.set_update_interval(Some(4 * first_tick));
+        simulation.run_for(2 * first_tick)?;
+        simulation.allow_refusals(false);
+        let (clients, start) = (simulation.cluster().list_clients(), simulation.cluster().get_time());
+        let get_status = |simulation: &Simulation, host| simulation.cluster().get_client_status(host).unwrap();
+        // How many slots each client has had on time, and when it had the latest.
+        let mut latest_slots =
+            Vec::from_iter(clients.iter().map(|&host| (get_status(&simulation, host).slots.on_time, start)));
+        let (first_count, mut due_count) = (sum_slot_counters(&simulation, |slots| slots.on_time), 0.0);
+        simulation.begin_profile_change(change);
+        while let previous_time = simulation.cluster().get_time()
+            && previous_time - start < 6 * first_tick
+        {
+            simulation.run_for(SECOND)?;
+            let now = simulation.cluster().get_time();
+            for (&host, (slot_count, slot_time)) in clients.iter().zip(&mut latest_slots) {
+                let status = get_status(&simulation, host);
+                let tick = SECOND * status.tick_ms / 1000;
+                due_count += (now - previous_time).div_duration_f64(tick);
+                let max_gap = if tick == first_tick { tick } else { first_tick.max(tick + move_time) };
+                assert!(
+                    now - *slot_time <= max_gap + tolerance,
+                    "seed={seed} time={:?} status={status:?}",
+                    now - start
+                );
+                if std::mem::replace(slot_count, status.slots.on_time) < status.slots.on_time {
+                    *slot_time = now;
+                }
+            }
+        }
+        let on_time_count = sum_slot_counters(&simulation, |slots| slots.on_time) - first_count;
+        println!("seed={seed}: {on_time_count} of {due_count:.0} due slots");
+        assert!(on_time_count as f64 >= 0.99 * due_count, "seed={seed}: {on_time_count} of {due_count:.0} due slots");
+        assert_eq!((list_serials(&simulation), count_missed_slots(&simulation)), (vec![1; 60], 0), "seed={seed}");
+        simulation.finish()?;
+    }
+    Ok(())
+}
+
 #[test]
 fn check_that_is_queued_during_the_drain_of_the_only_group_is_answered() -> TestResult {
     let change = ProfileChange { request_interval_ms: Some(500), stripe_count: None, max_depth: Some(13) };
