@@ -122,6 +122,9 @@ pub struct FrontendReport {
     pub repeated_key_count: u64,
     /// Requests that were ignored because their session sent more than one in each tick.
     pub over_rate_request_count: u64,
+    /// Requests that found no batch with room within the deadline, as when many arrive late together. Their slots get no refusal.
+    #[serde(default)]
+    pub unscheduled_request_count: u64,
     /// The stores that were heard recently.
     pub responsive_store_count: usize,
     /// Slots and frames.
@@ -161,6 +164,7 @@ impl Frontend {
             inconsistent_slot_count: self.workers.health.inconsistency_count,
             repeated_key_count: self.workers.get_repeated_key_count(),
             over_rate_request_count: self.clients.over_rate_count,
+            unscheduled_request_count: self.clients.unscheduled_count,
             responsive_store_count: self.links.count_responsive_stores(now),
             counters: self.counters,
             skipped_tick_count: self.links.batch_schedule.get_skipped_tick_count(),

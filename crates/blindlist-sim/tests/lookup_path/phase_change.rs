@@ -140,3 +140,37 @@ fn slots_that_arrive_before_the_header_of_the_first_request_are_answered() {
     assert_eq!(count_failed_slots(&cluster), 0);
     assert!(cluster.sum_slot_counters(|slots| slots.on_time) >= 20 * 8);
 }
+
+/// The worker answers the first member's key before the second member has the request that gives the session a phase.
+#[test]
+fn second_member_answers_the_first_slot_of_each_client() {
+    let mut spec = create_spec(Profile::Fleet, 4000, 200, 1);
+    // An answer then takes less than the 150 ms between the two members' requests.
+    spec.settings.batch_interval_ms = 25;
+    let mut cluster = Cluster::start(&spec, 6);
+    cluster.add_clients(50);
+    cluster.world.run_for(12 * SECOND);
+    for (operator, index) in Operator::BOTH.into_iter().flat_map(|operator| [(operator, 0), (operator, 1)]) {
+        let counters = cluster.get_frontend_report(operator, index).counters;
+        assert!(counters.answered >= 50 && counters.refused == 0, "frontend {index} of {operator}: {counters:?}");
+    }
+}
+
+/// The requests of two seconds arrive together, and are more than the three batches within the deadline hold.
+#[test]
+fn frontend_counts_the_late_requests_that_find_no_batch() {
+    let mut cluster = start_fleet(10 * SECOND, 200, 250, 7);
+    let count_unscheduled =
+        |cluster: &mut Cluster| cluster.get_frontend_report(Operator::A, 0).unscheduled_request_count;
+    let (unscheduled_before, failed_before) = (count_unscheduled(&mut cluster), count_failed_slots(&cluster));
+    let clients = Vec::from_iter(cluster.clients.iter().map(|client| client.0));
+    for delay in (0..=20).rev().map(|index| index * SECOND / 10) {
+        let conditions = NetworkConditions { delay: delay..=delay, ..NetworkConditions::default() };
+        clients.iter().for_each(|&host| cluster.world.set_host_conditions(host, conditions.clone()));
+        cluster.world.run_for(SECOND / 10);
+    }
+    cluster.world.run_for(30 * SECOND);
+    let unscheduled_count = count_unscheduled(&mut cluster) - unscheduled_before;
+    let failed_count = count_failed_slots(&cluster) - failed_before;
+    assert!((10..=failed_count).contains(&unscheduled_count), "{unscheduled_count} of {failed_count} failed slots");
+}

@@ -80,8 +80,10 @@ impl ClientSet {
             if session.phase.replace(phase) != Some(phase) || session.deferred_reply_tick.is_some() {
                 self.replies.follow_phase(session, next_tick);
             }
-        } else if !is_frontend_late && next_tick >= self.recovery_end_tick {
-            session.missed_batch_count = session.missed_batch_count.saturating_add(1);
+        } else {
+            self.unscheduled_count += 1;
+            let is_miss = !is_frontend_late && next_tick >= self.recovery_end_tick;
+            session.missed_batch_count = session.missed_batch_count.saturating_add(is_miss.into());
         }
     }
 

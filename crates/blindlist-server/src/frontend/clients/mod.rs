@@ -53,6 +53,8 @@ pub(super) struct ClientSet {
     request_rate: RequestRate,
     /// The requests that were ignored because their session sent too many.
     pub over_rate_count: u64,
+    /// The requests that found no batch with room within the deadline.
+    pub unscheduled_count: u64,
     /// The requests with keys to forward.
     forward_queue: VecDeque<QueuedRequest>,
     /// The sessions that get a lone status in the next tick.
@@ -114,6 +116,7 @@ impl ClientSet {
             buffers: FreeBuffers::default(),
             request_rate: RequestRate::new(link_profile),
             over_rate_count: 0,
+            unscheduled_count: 0,
             forward_queue: VecDeque::new(),
             status_queue: Vec::new(),
             tagger,

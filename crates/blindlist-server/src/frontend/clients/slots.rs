@@ -95,8 +95,9 @@ impl ClientSet {
         if let Some(now) = self.last_tick_time.filter(|_| is_owner) {
             session.limiter.charge_answered_request(now, address.sequence.get(), self.request_rate);
         }
-        let is_owner = is_owner && holder.has_presented_ticket();
-        let acknowledged_sequence = session.acknowledged_sequence.filter(|_| is_owner && session.phase.is_some())?;
+        // The session need not have a phase: the answer to its first slot can precede the request that gives it one.
+        let acknowledged_sequence =
+            session.acknowledged_sequence.filter(|_| is_owner && holder.has_presented_ticket())?;
         let pending = session.get_or_create_pending(&mut self.buffers);
         pending.find_or_adopt_slot(address, acknowledged_sequence, self.slot_count, &mut self.buffers)
     }
