@@ -36,7 +36,7 @@ made the checks overlap, which STR4 exempts.
 | Medium | The exception `v.test/ok/` cleared `v.test/ok/a%3F/..%2F..%2Fz`, which a server that decodes the path reads as `/z`. | The canonical path ends at an encoded `?`, so neither reading left the directory. | Fixed: `exception_applies_only_if_it_matches_both_readings_of_the_path` |
 | Low | An exception in `publish --update` left a published entry of the same expression listed, with a warning that named another cause. | Only a replacement deleted that entry. | Fixed: `exception_of_an_update_replaces_a_published_entry_but_not_that_of_a_feed` |
 | Medium | The entry `v.test/kit/` does not list `v.test/x%3F/..%2Fkit/`, as at 384b76a. | The same end of the path, which is Safe Browsing's rule. The expressions now include that third reading. | Fixed |
-| Low | A slot in flight can give a verified decision from a version that the client has left, just before the result `not_listed` from the newer one. Seen with a tick below the deadline. | `report_first_match` does not consult `AnsweredVersion`. The decision is true of a fresh version. | Open |
+| Low | A slot in flight can give a verified decision from a version that the client has left, just before the result `not_listed` from the newer one. Seen with a tick below the deadline. | `report_first_match` did not consult `AnsweredVersion`. The decision is true of a fresh version. | Fixed: [decisions keep the order of answers](client-queue.md#decisions-keep-the-order-of-answers). A newer version can still unlist a decided URL |
 
 Two failures of the simulator were errors of its own, and changed it:
 

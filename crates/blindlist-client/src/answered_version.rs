@@ -1,4 +1,4 @@
-//! The newest version that has answered a check, below which no later answer may go.
+//! The newest version that has answered or decided a check, below which no later answer or decision may go.
 //!
 //! The prefilter and the slots can be at different versions, in either order. The older one answers until the newer one
 //! has. The number depends on the checks, so neither the traffic nor the protection state may depend on it.

@@ -56,8 +56,8 @@ check_planted_bug chunks-of-two-versions blindlist-client/src/queue/details.rs \
     '{ self.0.iter_mut().for_each(|detail| detail.lookup.version += 1); Vec::new() }' \
     striped_answers 'promise: ExactAnswers'
 check_planted_bug first-record-ends-check blindlist-client/src/queue/delivery.rs \
-    'check.report_first_match(now, version);' \
-    'check.report_first_match(now, version); self.answer_with_whole_records(now, waiter.check_serial, version);' \
+    'check.report_first_match(now, version, &self.answered_version);' \
+    'check.report_first_match(now, version, &self.answered_version); self.answer_with_whole_records(now, waiter.check_serial, version);' \
     striped_slots_of_busy 'promise: ExactAnswers'
 check_planted_bug check-never-expires blindlist-client/src/queue/deferred.rs \
     'self.expire_checks(now);' '' \
@@ -163,11 +163,11 @@ check_planted_bug wrong-suspected blindlist-client/src/queue/check.rs \
     'if !self.filter_matches.is_empty() {' 'if true {' \
     every_seed_keeps 'suspected without a match'
 check_planted_bug missing-first-match blindlist-client/src/queue/delivery.rs \
-    'check.report_first_match(now, version);' '' \
+    'check.report_first_match(now, version, &self.answered_version);' '' \
     every_seed_keeps 'had no first match'
 check_planted_bug wrong-first-match blindlist-client/src/queue/delivery.rs \
-    'check.report_first_match(now, version);' \
-    'check.report_first_match(now, FreshVersion { number: version.number.max(2) - 1, ..version });' \
+    'check.report_first_match(now, version, &self.answered_version);' \
+    'check.report_first_match(now, FreshVersion { number: version.number.max(2) - 1, ..version }, &Default::default());' \
     every_seed_keeps 'had a wrong first match'
 check_planted_bug ignored-exception-of-prefilter blindlist-client/src/view/mod.rs \
     'cancel_filter_matches(&exception_indices)' 'cancel_filter_matches(&exception_indices[..0])' \

@@ -9,6 +9,7 @@ use blindlist_url::{CanonicalUrl, CheckTarget, UrlDefect, hash_expression};
 use super::caller::needs_detail;
 use super::findings::{Findings, is_cancelled};
 use super::{Answer, FreshVersion, Hash, LookupTarget};
+use crate::answered_version::AnsweredVersion;
 use crate::versions::RUN_SLOT_COUNT;
 use crate::view::ReadMatches;
 use crate::{CallerId, CheckEvent, CheckResult, CheckUpdate, EventSink, Refusal, Suspicion};
@@ -189,9 +190,12 @@ impl Check {
     }
 
     /// Sends [`CheckUpdate::FirstMatch`] once, if the check has a threat of `version` that no exception can cancel.
-    pub(super) fn report_first_match(&mut self, now: Time, version: FreshVersion) {
+    ///
+    /// Callers act on it as on an answer, so it is subject to `answered_version` too.
+    pub(super) fn report_first_match(&mut self, now: Time, version: FreshVersion, answered_version: &AnsweredVersion) {
         if !self.is_decided()
             && let Some(found) = self.url.as_ref().and_then(|url| self.findings.get_decision(url))
+            && answered_version.record_answer(version.number)
         {
             self.suspicion = Suspicion::new_verified(found.threat_type);
             let update = CheckUpdate::FirstMatch { version: version.number, found };

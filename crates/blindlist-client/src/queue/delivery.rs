@@ -92,7 +92,7 @@ impl CheckQueue {
     fn advance_check(&mut self, now: Time, waiter: Waiter, version: FreshVersion) {
         let Some(check) = self.checks.get_mut(&waiter.check_serial) else { return };
         if check.remaining_count > 0 || check.findings.lacks_details() {
-            check.report_first_match(now, version);
+            check.report_first_match(now, version, &self.answered_version);
         } else if check.has_deferred_targets && !check.findings.has_decision()
             || !self.answered_version.record_answer(version.number)
         {

@@ -158,7 +158,7 @@ impl CheckQueue {
         {
             return check.send_answer(now, self.version);
         }
-        check.report_first_match(now, self.version);
+        check.report_first_match(now, self.version, &self.answered_version);
         if let Err(reason) = self.admit_check(now, &mut check, targets.as_deref().unwrap_or_default()) {
             return check.send_refusal(now, reason);
         }

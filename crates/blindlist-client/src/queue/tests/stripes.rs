@@ -199,6 +199,28 @@ fn pending_details_delay_and_refuse_no_decision() {
 }
 
 #[test]
+fn decision_and_answer_of_two_versions_never_follow_each_other_in_descending_order() {
+    // The first slot of a long detail gives a decision and no answer.
+    for (old_size, new_size) in [(200, 10), (10, 200), (200, 200)] {
+        let mut fixture = StripedFixture::new(&[("a.test/", old_size), ("b.test/", new_size)], 0);
+        fixture.submit(0, 0, "a.test");
+        let old_slot = fixture.send_slot();
+        fixture.set_version(2);
+        fixture.submit(1, 0, "b.test");
+        fixture.run_ticks(1);
+        fixture.receive_slot(old_slot, false);
+        fixture.run_ticks(1);
+        let versions = fixture.fixture.receiver.try_iter().filter_map(|event| match event.update {
+            CheckUpdate::FirstMatch { version, .. } | CheckUpdate::Final(CheckResult::Listed { version, .. }) => {
+                Some((event.check_id, version))
+            }
+            _ => None,
+        });
+        assert_eq!(Vec::from_iter(versions), [(1, 2), (0, 2)], "old_size={old_size} new_size={new_size}");
+    }
+}
+
+#[test]
 fn withheld_stripe_ends_in_a_refusal_with_the_verified_type() {
     let mut fixture = StripedFixture::new(&[("a.test/", 200)], 0);
     fixture.submit(0, 0, URL);
