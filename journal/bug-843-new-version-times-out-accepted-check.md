@@ -10,7 +10,7 @@
 
 Admission reserves those slots too, except against the shares of the first two callers.
 
-**Open.** If both of those shares are nearly full, a check can still time out. Its refusal is `suspected`. No rule keeps the shares, the timeout and every accepted check:
+**What that left,** until [checks got an extension](client-queue.md#timeouts-after-new-versions-bug-843). If both of those shares were nearly full, a check could still time out. No rule keeps the shares, the timeout and every accepted check:
 a timeout has nine slots, one caller's five lookups can need eight, and a second caller's share is two.
 Versions that follow every four slots restart a check of five lookups until its timeout, and admission cannot foresee them.
 
@@ -18,6 +18,6 @@ Versions that follow every four slots restart a check of five lookups until its 
 and every lookup of another caller got `queue_full`, with or without a new version. That is worse, so it was withdrawn.
 
 **Test.** `later_callers_leave_the_slots_that_a_new_version_repeats` and `checks_of_a_full_queue_finish_despite_a_new_version`.
-`largest_check_of_one_caller_leaves_the_share_of_a_second` fails with that attempt. The two tests `known_issue_843_*` try every position of the new versions, and are expected to fail.
+`largest_check_of_one_caller_leaves_the_share_of_a_second` fails with that attempt.
 
 **Cost.** A later caller waits behind a check of several lookups more often, and a third caller gets `queue_full` sooner.

@@ -27,11 +27,40 @@ checks that are wholly in flight finish on the old version.
 A queue that accepts everything and expires its oldest entries serves checks just as they time out. This queue refuses
 on arrival what it cannot send in half the timeout, which leaves the other half for the response and for retries.
 
-## Timeouts after new versions stay open (bug 843)
+## Timeouts after new versions (bug 843)
 
 An answer comes from one version, the version that slots name must not depend on the queue, and neither may the number of slots. So a new version repeats lookups, and no admission can foresee how many versions follow.
-Reserving for the worst case only turns the timeout into `queue_full` for checks that would nearly always have finished, as [the failed attempt](bug-843-new-version-times-out-accepted-check.md) showed.
+This was first declared a limit. Then seed 40400341 timed out a check with no failed slot and only tolerated faults: six versions were saved in 40 s at a tick of 3 s, and its last slot left half a second too late.
 
-For that reason it was first declared a limit. Then seed 40400341 timed out a check with no failed slot and only tolerated faults, which the simulator forbids. Six versions were saved in 40 s at a tick of 3 s, each of the client's
-moves repeated the queue's lookups, and the last slot that it needed left half a second too late. A longer hold of a version, or a longer timeout after a restart, might avoid that, and neither has been tried. So it stays a bug,
-with its two `known_issue_843_*` tests. The refusal keeps `suspected`.
+| Option | Result |
+|---|---|
+| Finish a check on its first version | A slot that names an older version than the dummies is known to be real |
+| Keep answers across versions | The prefilter's delta does not say whose detail has changed, so it would mix versions |
+| Reserve the repeated slots at admission | [Tried](bug-843-new-version-times-out-accepted-check.md): one page could make every other caller's lookup `queue_full` |
+| Hold each version for a whole timeout | Doubles the time until an `allow` takes effect, and one version still overflows two full shares: 7 lookups and 3 repeated ones in 9 slots |
+| Start the timeout again at each restart | The new spare slots go to other callers, so the last timeout is no better than the first. It also delays the refusals of an outage |
+| **Extend a check once, when it would time out** | Built |
+
+A check that reaches its deadline gets its timeout once more, if the links have changed their version since its admission and none of its slots has failed. Admission and turns still use the first deadline, so nothing changes
+before it, and afterwards no lookup overtakes the check. Served in order, the oldest check of up to four lookups finishes in each run of four slots. The unit tests enumerate up to four checks of two callers, with a version every
+four to six slots at every offset, and all accepted ones are answered. So are two overlapping long details.
+
+**What remains by nature.** Absence needs all of a check's lookups in one version. If versions leave fewer slots than that, no schedule answers it: five lookups without a current prefilter, at one slot per tick and a version
+every four. Each restart therefore counts the slots until the extended deadline, and refuses the check with `queue_full` as soon as they cannot suffice. So without a failed slot, an accepted check never times out before its decision.
+A detail has no reserved slots, and can still time out after the decision.
+
+**Cost.** A result can take twice `check_timeout`, also when the program has set that.
+
+| Test | Change |
+|---|---|
+| The two `known_issue_843_*` | Regular tests in `queue/tests/new_versions.rs`, over 20 slots. The second expected an answer for five lookups in runs of four, and now expects the refusal at its exact slot |
+| `random_operations_give_each_check_one_result_...` | Expires the last checks after two timeouts |
+| The simulator's queue checker, and `AVA1 B5` of the recorded histories | Allow two timeouts for a check that has met a new version, and one otherwise. Their final waits are longer. The simulator's liveness checker is unchanged |
+| `AVA7` of the recorded histories | Stricter: a timeout under overload across a new version is no longer exempt |
+
+Without the extension, seven of the new unit tests and the seed fail.
+
+## Decisions keep the order of answers
+
+A slot in flight could report a verified decision from a version older than an earlier answer, and the extension takes a decision as final. A decision now passes `AnsweredVersion` like an answer.
+A check whose decision is held back restarts on the newer version.

@@ -1,7 +1,7 @@
 # An independent check under load, at the 30 s tick
 
 The checker wrote none of the code under test. [experiments/load_check](../experiments/load_check/README.md) has the scripts, which import no product code.
-**No run had a wrong, mixed, stale or regressing answer, or a lost version.** One requirement is missed: a change of the tick costs more than 1% of the slots.
+**No run had a wrong, mixed, stale or regressing answer, or a lost version.** One requirement was missed: a change of the tick cost more than 1% of the slots.
 
 ## Promises
 
@@ -64,9 +64,9 @@ Server links changed their size only when a machine joined or left and with the 
 
 | Severity | Finding | Reproduction | State |
 |---|---|---|---|
-| Medium | **A change of the tick misses the 99%.** With four groups, 77.5, 83.3, 79.0 and 88.2% of the due slots were on time in the four ticks of the drain. A drained client joins again and draws a new phase. Free leases do not help: at 40% load the figures were 78, 82, 75 and 89%. The slots are never sent, so `on_time_share` stays at 100% | `run.py OUT resize --machines 3 --planned-clients 1800 --set settings.groups_per_cell=4 settings.leases_per_group=535` | Open. The move without a join, which a drained group's clients use when a machine leaves, would avoid it |
-| Low | **Requests that arrive late together are dropped without a count.** After a common delay of 120 to 330 ms at 800 slots/s, most of the delayed slots were `lost`, and no frontend counted a refusal. With 60 slots/s, ten delays of 200 ms cost none. From the code: a late request may wait for two more batches, each with a quarter of spare room, and `place_session` then leaves it in its missed batch | Seen in the generator's stalls; `run.py OUT paused-clients` has the small case | Open. It concerns load generators, and a path that delays both members of a group |
-| Low | **The second member of a group refuses up to half of its first slots** with `timeout`, after its own start or its clients', while its partner answers all. No client saw such a refusal. Probably the answer to the partner's key arrives before the session has a lease there, and the worker does not answer the same key again | `run.py OUT zone`, and the counters of the odd frontends in `events.jsonl` | Open. It may fire `SlotsRefused` |
+| Medium | **A change of the tick misses the 99%.** With four groups, 77.5, 83.3, 79.0 and 88.2% of the due slots were on time in the four ticks of the drain. A drained client joins again and draws a new phase. Free leases do not help: at 40% load the figures were 78, 82, 75 and 89%. The slots are never sent, so `on_time_share` stays at 100% | `run.py OUT resize --machines 3 --planned-clients 1800 --set settings.groups_per_cell=4 settings.leases_per_group=535` | [Fixed](link-profile-change.md#the-slots-of-a-move) for two or more groups |
+| Low | **Requests that arrive late together are dropped without a count.** After a common delay of 120 to 330 ms at 800 slots/s, most of the delayed slots were `lost`, and no frontend counted a refusal. With 60 slots/s, ten delays of 200 ms cost none. From the code: a late request may wait for two more batches, each with a quarter of spare room, and `place_session` then leaves it in its missed batch | Seen in the generator's stalls; `run.py OUT paused-clients` has the small case | Counted in `blindlist_unscheduled_requests_total`. They are still dropped, which concerns load generators, and a path that delays both members of a group |
+| Low | **The second member of a group refuses up to half of its first slots** with `timeout`, after its own start or its clients', while its partner answers all. No client saw such a refusal. Probably the answer to the partner's key arrives before the session has a lease there, and the worker does not answer the same key again | `run.py OUT zone`, and the counters of the odd frontends in `events.jsonl` | Fixed after the clients' start: the session had a lease, but adopted no answer before it had a phase. `second_member_answers_the_first_slot_of_each_client` had 50 refusals for 50 clients, and has none. After the member's own start it has no session to keep the answer for |
 | Low | `cluster add-machine` refuses a cluster with a placement. In a pool of 30 with 15 groups, the 31st machine adds no lease, and the removal of one drains a group | `init add-machine` on such a plan | As designed |
 | Low | `load --publisher-socket` does not follow a change of the leader | By reading `updater.rs` | Open |
 

@@ -19,6 +19,30 @@ stripes, and a list could double only once. A second set of workers, or a new fi
 | The size limit | A node checks a *peer's* file against its own profiles | Inside the verification of every manifest, as before: a client in the first profile, and `export`, would refuse every deeper table |
 | Queued checks | Their timeout counts from their start, and has two ticks and two deadlines more during a move | A fixed extension for each move, which an operator could repeat without end |
 
+## The slots of a move
+
+[An independent check](independent-check-load.md#findings) had 78 to 88% of the *due* slots on time in the ticks of a drain. A client heard of the drain 2.4 s after its slot, waited for its next tick, joined instead of sending a slot,
+and then drew a phase. That skips over half a slot in each move, and with four groups 44% of the clients move in each drain, since either operator's group counts.
+
+| Option | Result |
+|---|---|
+| The move without a join, as when a machine leaves | It takes three ticks or more, which every drain would have to last, and cannot change the tick |
+| The first slot when it is due, and the second at a random phase | After a longer tick, the first slots arrive faster than the new group's batches allow |
+| **Join as soon as the slot is answered** | Built. A join takes about 2 s, and the client had 27 s of idle time. It keeps its phase if the tick stays, and draws one as before if it changes |
+
+The time of the join follows from the responses alone, which are the same for real slots and dummies. In a change of the tick, a client's first slot is on average a third of a tick early, and at most a response and a join late.
+
+| Slots on time, as a share of the due ones | Before | After |
+|---|---|---|
+| Simulator, 60 clients, four groups, 30 s to 20 s, 180 s | 363 of 433 | 465 of 452 |
+| The same, to 40 s | | 346 of 314 |
+| `load_check`, 1,530 sessions, four groups, 30 s to 20 s and twice the capacity: each of the five ticks | 78 to 88% in the drain | 99.9, 107.4, 104.3, 104.9 and 104.0% |
+
+The real run had a Zen 4, build profile `dev`, 100,000 records, and the leader killed while the table was staged. No slot failed, and none of 3,731 checks was refused. Since early slots could hide missing ones in a sum,
+`change_of_the_tick_leaves_no_due_slot_unsent` also bounds every gap of every client.
+
+**One group still skips slots.** Its last client hears of the drain after a tick and a deadline, and only then can the group restart, when the first clients' slots are already overdue. Clients without another group wait for their next tick as before.
+
 ## What failed
 
 - **Diffs of a striped table dropped the whole records,** which no worker needed until now. With both layouts, a worker could then get no version but the newest, and lookups stopped after the freshness bound.

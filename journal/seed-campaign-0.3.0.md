@@ -32,7 +32,7 @@ came from those, and each also fails at 58e3eadb. None was a wrong answer, a los
 | 50000232, 50001358 | No slots for 5 to 7 s after the only group restarted | A restarted frontend waited a whole rollout timeout for one worker that lacked the only valid version. Any restart of both members could do that | The wait applies only while an older version can be served |
 | 50002695 | Two slots refused | A second table replacement dropped a table that the client still named. The store's wait left out the control ticks in which a frontend fetches the manifest, before its rollout timeout starts | The store waits five control ticks more, 0.5 s in `fleet` |
 | 50004476 | Three slots lost | A joining client draws its group again when groups are added. It judged that by its previous request, and so released its lease with its first slots | It judges by the current tick |
-| 40400341, not selected | One check of 247 clients timed out | Several versions restarted it, which is bug 843 | **None.** [It stays open](client-queue.md#timeouts-after-new-versions-stay-open-bug-843), and the seed still fails |
+| 40400341, not selected | One check of 247 clients timed out | Several versions restarted it, which is bug 843 | Later: [such a check has its timeout once more](client-queue.md#timeouts-after-new-versions-bug-843) |
 
 Each repair has its seed in `tests/simulation/seeds.rs`. No checker changed, except that the test of the keys takes each key's size from its slot, so that it works across a change of the profile.
 The first guess for 21002082 was the cause of 50004476.
