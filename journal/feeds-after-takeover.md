@@ -32,7 +32,9 @@ The search for other sequences found five, which the rule now covers:
 The state of an earlier release names no importer, so the upgrade requires current files on each standby. A file system's clock that is ahead extends the term backwards by that much.
 
 **The model.** `takeover_model.rs` has three hosts with their own directories and knows no rule. It numbers the source's revisions, and checks that the list never returns to an older one, that a differing file has a fault, that the leadership settles,
-and that the newest revision applies.
+and that the newest revision applies. The earlier code fails it, fails its directed run of `A, B, A`, and fails the tests of the mount and the download.
+So does the new code without the remover's stamp, the rule for `chmod`, or the memory of polled files. The poll that a deposed leader skips has no test.
+My first directed run passed on the earlier code too: `B` must arrive late, or its modification time refuses it.
 
 | Changed test | Change and reason |
 |---|---|

@@ -54,6 +54,7 @@ struct Host {
     watcher: FeedWatcher,
     /// The revision of each feed's file.
     revisions: [Option<usize>; 2],
+    has_led: bool,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -62,6 +63,8 @@ enum Operation {
     Revise(usize, usize, [bool; HOST_COUNT]),
     /// The host gets the feed's present revision.
     Deliver(usize, usize),
+    /// The host gets this revision of the feed, unless it has led. A leader takes that for an edit.
+    DeliverLate(usize, usize, usize),
     Poll(usize),
     Elect(usize),
     Restart(usize),
@@ -78,6 +81,7 @@ fn generate_operation() -> impl Strategy<Value = Operation> {
         6 => (feed.clone(), 0..=INVALID_CONTENTS, any::<[bool; HOST_COUNT]>())
             .prop_map(|(feed, contents, hosts)| Operation::Revise(feed, contents, hosts)),
         2 => (host.clone(), feed.clone()).prop_map(|(host, feed)| Operation::Deliver(host, feed)),
+        3 => (host.clone(), feed.clone(), 0..4usize).prop_map(|(host, feed, revision)| Operation::DeliverLate(host, feed, revision)),
         8 => host.clone().prop_map(Operation::Poll),
         4 => host.clone().prop_map(Operation::Elect),
         1 => host.clone().prop_map(Operation::Restart),
@@ -107,7 +111,7 @@ impl System {
         for index in 0..HOST_COUNT {
             let (files, publisher_id) = (Publisher::with_capacity(1), index as u64);
             let watcher = system.start_watcher(index, &files, publisher_id);
-            system.hosts.push(Host { files, publisher_id, watcher, revisions: [None; 2] });
+            system.hosts.push(Host { files, publisher_id, watcher, revisions: [None; 2], has_led: index == 0 });
             (0..FEED_NAMES.len()).for_each(|feed| system.deliver_revision(index, feed, 0));
         }
         system.hosts[0].watcher.poll_directory();
@@ -144,6 +148,7 @@ impl System {
     /// Polls, and checks the promise.
     fn poll_host(&mut self, host_index: usize) {
         let (term, previous) = (self.get_term(), [0, 1].map(|feed| self.get_listed_contents(feed)));
+        self.hosts[host_index].has_led |= term.0 == host_index;
         let host = &self.hosts[host_index];
         host.watcher.poll_directory();
         for (feed, name) in FEED_NAMES.into_iter().enumerate() {
@@ -173,6 +178,9 @@ impl System {
                 }
             }
             Operation::Deliver(index, feed) => self.deliver_revision(index, feed, usize::MAX),
+            Operation::DeliverLate(index, feed, revision) if !self.hosts[index].has_led => {
+                self.deliver_revision(index, feed, revision)
+            }
             Operation::Poll(index) => self.poll_host(index),
             Operation::Elect(index) => {
                 *self.term.lock().unwrap() = (index, advance_file_clock());
@@ -188,7 +196,7 @@ impl System {
             Operation::Replace(index, revision) => {
                 (0..FEED_NAMES.len()).for_each(|feed| self.deliver_revision(index, feed, revision));
                 self.hosts[index].publisher_id += HOST_COUNT as u64;
-                self.has_replaced_host = true;
+                (self.hosts[index].has_led, self.has_replaced_host) = (false, true);
                 self.apply_operation(Operation::Restart(index));
             }
             Operation::ChangeMode(index, feed) => {
@@ -201,7 +209,7 @@ impl System {
                 self.deliver_revision(leader_index, feed, usize::MAX);
                 self.hosts[leader_index].watcher.accept_feed(FEED_NAMES[feed], EditContext::default()).unwrap();
             }
-            Operation::Remove(_) => {}
+            Operation::Remove(_) | Operation::DeliverLate(..) => {}
         }
     }
 
@@ -234,9 +242,14 @@ fn check_operations(operations: &[Operation], successor_index: usize) {
 
 #[test]
 fn successor_ignores_reverted_contents_that_the_last_importer_has_never_had() {
-    let revise = |contents, host| Operation::Revise(0, contents, std::array::from_fn(|index| index == host));
-    let operations =
-        [Operation::Poll(1), revise(1, 1), Operation::Poll(1), revise(0, 0), Operation::Poll(0), Operation::Elect(1)];
+    let operations = [
+        Operation::Poll(1),
+        Operation::Revise(0, 1, [false; HOST_COUNT]),
+        Operation::Revise(0, 0, [true, false, false]),
+        Operation::Poll(0),
+        Operation::DeliverLate(1, 0, 1),
+        Operation::Elect(1),
+    ];
     check_operations(&operations, 2);
 }
 
