@@ -3,7 +3,7 @@
 //! Those block, so each operation runs in a thread. Simulated time passes only while that thread waits for a publisher.
 
 use std::sync::{Arc, mpsc};
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 use std::{fs, thread};
 
 use blindlist_api::publisher_api::{Command, Request, Response};
@@ -84,6 +84,11 @@ impl FeedCluster {
 
     /// Each revision has one entry, and the newest modification time.
     fn deliver_revision(&self, indices: &[usize], revision: u64) {
+        // File times lag by up to one timer interrupt, and must not precede a term that has started.
+        let start = SystemTime::now();
+        while tempfile::tempfile().unwrap().metadata().unwrap().modified().unwrap() < start {
+            thread::sleep(Duration::from_millis(1));
+        }
         for directory in indices.iter().map(|&index| self.directories[index].path()) {
             // The link keeps the file system from reusing the inode.
             let path = tempfile::NamedTempFile::new_in(directory).unwrap().keep().unwrap().1;
