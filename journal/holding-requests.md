@@ -83,6 +83,9 @@ The agent stops reading from a connection with 1,024 unanswered checks or 16 MiB
 The agent therefore always reads, including each `cancel`. About 20 flooding tabs still use the whole capacity, and other checks then wait for a lookup, but none fails.
 A page that is left loses its unsent checks too. In an outage, checks that have timed out are cancelled while others wait, so a site's requests go out at 250 in 4 s.
 
+With a real agent in `fleet`, a tick of 10 s and 1,200 requests of a listed host, another tab fetched twice a second. Before the change its first request failed after 6 s, in two runs of two in Chromium.
+After it none of 40 failed, in two runs in each browser. The slowest took 0.35 s in Chromium and 5.5 s in Firefox, on two vCPUs; the cause of that one is not established.
+
 `agent.test.js` runs the connection against a model of the agent, without a browser or a clock. Six of its seven tests fail with the previous code, and the other covers the repetition after `queue_full`.
 
 ## Overhead
@@ -180,6 +183,29 @@ Two earlier runs in Firefox, on 4 vCPUs that other tests also used, chose the de
 | At the response, or after 100 ms | | 1,260, 850 |
 
 The wrong guess was that the wait of 10 ms was the cost. Sending earlier gained nothing, and sending less often did.
+
+### On reserved CPUs
+
+Three rounds of 15 alternating loads ran on 4 vCPUs of a Zen 4 that nothing else used, with the `dev` build. The other 28 were saturated, at load averages of 86 to 295.
+Each cell has the three rounds' medians, in ms. "Adds" is the difference from the load without an extension that preceded it.
+
+| Browser, server delay | No extension | The empty listener adds | The gate adds | The target allows |
+|---|---|---|---|---|
+| Chromium, 0 ms | 251, 181, 187 | 74, 66, 78 | 134, 97, 100 | 30 |
+| Chromium, 30 ms | 463, 452, 448 | 110, 121, 119 | 123, 139, 133 | 45 |
+| Firefox, 0 ms | 231, 250, 240 | 52, 76, 30 | 76, 67, 52 | 30 |
+| Firefox, 30 ms | 251, 315, 282 | 78, 50, 53 | 85, 82, 58 | 30 to 32 |
+
+**The target is missed, and the browser's own cost exceeds it**: the empty listener is above it in 11 of 12 rounds, and at it in the other. The gate adds 21 to 54%, and the listener 13 to 42%.
+The gate is 13 to 60 ms above the listener in Chromium, and -9 to 32 ms in Firefox. A further run of 21 loads in Chromium looked for a removable part of that. These are the medians and quartiles above the listener:
+
+| Variant | 0 ms | 30 ms |
+|---|---|---|
+| The gate | 20 (-2, 50) | 2 (-27, 32) |
+| Without checks of subresources | 12 (-12, 37) | 3 (-6, 24) |
+| Without the three other `webRequest` listeners | 46 (18, 72) | 6 (-8, 41) |
+
+Even the variant that checks no subresource gains at most 8 ms, which is within the noise, so nothing was changed.
 
 ## Tests
 
