@@ -14,8 +14,8 @@ use super::history::History;
 /// Evidence that some saved version is missing from a node's history. No version is saved while it lasts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 #[error(
-    "{source_name} knows of a saved version {number} that this history lacks, so disks were rolled back; declare a \
-     restore, or erase the node whose data is outdated",
+    "{source_name} knows of a saved version {number} that this history lacks, or claims so; if its owner confirms that \
+     disks were rolled back, declare a restore, or erase the node whose data is outdated",
     source_name = witness.map_or("filter_directory".to_owned(), |node| node.to_string())
 )]
 pub struct HistoryConflict {
