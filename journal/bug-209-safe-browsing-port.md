@@ -10,7 +10,7 @@
 and which no unprivileged user can bind even when that unit is stopped. The manual and `cluster up` use a port below 1024 for `safe_browsing_address` too,
 since Google's clients cannot authenticate a server on plain HTTP. If it cannot bind that, the agent logs an error and serves only its Unix socket.
 
-**Test.** The scenario `plain_safe_browsing_port_taken` for a local cluster. `known_safe_browsing_port_taken` holds the unit's port and passes it as systemd does,
+**Test.** The scenario `plain_safe_browsing_port_taken` for a local cluster. `safe_browsing_port_taken` holds the unit's port and passes it as systemd does,
 and then releases even that before the other process tries to bind it. No test runs the unit under a real systemd; `systemd-analyze verify` checks it.
 
 **Cost.** Enabling the unit needs root. A low port needs root or `CAP_NET_BIND_SERVICE`, so the local cluster of another user has no Safe Browsing API until its agent's file names a port.

@@ -6,4 +6,4 @@ Before their first change they now ask, in two dry runs, whether the list is emp
 Generated updates keep the size and modify only the first half. Any other list is refused. The cost: after the replay of a handwritten
 workload, the deployment needs a synthetic list again before the next one.
 
-Test: `scenarios/feeds/known_load_changes_real_list.py`. The refusal of `replay` uses the same function and has no test of its own.
+Test: `scenarios/feeds/load_changes_real_list.py`. The refusal of `replay` uses the same function and has no test of its own.

@@ -8,6 +8,6 @@
 
 **Fix.** Such a stream or download now fails with the cause, and the built-in fetcher uses the option. UDP has no proxy.
 
-**Test.** The scenario `known_proxy_is_bypassed`.
+**Test.** The scenario `proxy_is_bypassed`.
 
 **Cost.** A client with only such a proxy and without UDP has no links.

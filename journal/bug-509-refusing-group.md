@@ -16,7 +16,7 @@ with its release, as in a drain.
 
 **Test.** `client_leaves_a_group_that_is_cut_off_from_its_workers_or_stores` at the 30 s tick,
 `moves_in_an_outage_of_the_whole_operator_slow_down_and_keep_the_requests_constant` (the same datagrams idle and busy),
-`client_stays_in_a_group_while_one_member_serves`, and `scenarios/lookups/known_17_client_stays_with_refusing_group.py`.
+`client_stays_in_a_group_while_one_member_serves`, and `scenarios/lookups/client_stays_with_refusing_group.py`.
 
 **Cost.** A move ends one link and starts another, so a client gets no full response for two or three ticks. An observer can therefore see that a
 group has failed, but nothing about a lookup. In an outage of a whole operator the moves do not help, and one that is under way delays the recovery by

@@ -12,7 +12,7 @@ and 5 s, before the second request.
 **Fix.** Every new session gets both timeouts, while the member still counts as silent. A frontend keeps a pending session for one more tick.
 
 **Test.** `client_recovers_although_the_first_request_of_each_session_is_dropped`, with one and with two groups; it still failed with the client's fix
-alone. `scenarios/network/known_36_first_request_dropped.py`.
+alone. `scenarios/network/first_request_dropped.py`.
 
 **Cost.** Under a sustained flood of hellos a frontend holds 1.7 times as many pending sessions: by calculation up to 2.4 GB instead of 1.4 GB at
 700,000 leases.

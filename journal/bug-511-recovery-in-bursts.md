@@ -15,8 +15,8 @@ while no other socket has a backlog, and yields the CPU after each full batch of
 that ordinary batch work also reaches.
 
 **Test.** `clients_whose_first_slot_after_an_outage_finds_no_batch_are_served_in_the_next_tick` (126 of 150 unserved before),
-`datagram_with_priority_is_delivered_before_an_earlier_flood_without`, and the scenarios `lookup/known_16_clients_start_during_outage.py` and
-`lookup/known_14_join_storm.py`. The storm was measured once each on four CPUs instead of the scenario's five: 60.6% of the admitted clients' slots
+`datagram_with_priority_is_delivered_before_an_earlier_flood_without`, and the scenarios `lookup/clients_start_during_outage.py` and
+`lookup/join_storm.py`. The storm was measured once each on four CPUs instead of the scenario's five: 60.6% of the admitted clients' slots
 were on time before, and 100% after.
 
 **Cost.** Under such overload, joining clients wait longer: all had a lease after about 90 s, where 99% had one after 60 s before. A flood of forged

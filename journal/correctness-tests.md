@@ -82,10 +82,10 @@ Once, three scenarios of the stores timed out in `publish` together, on a satura
 The traffic audit once missed its faults in the same way, beside four builds: no version was saved for 49 s. CI now flushes its build output before the real-time checks.
 A scenario also failed because `faketime` found the semaphore of another PID namespace, so each now has its own `/dev/shm`.
 
-`known_14_join_storm` failed once, while other builds and tests ran on the machine: 86.5% of the joining clients were on time after 120 s, where it requires 98%. Its limits are unchanged.
+`join_storm` failed once, while other builds and tests ran on the machine: 86.5% of the joining clients were on time after 120 s, where it requires 98%. Its limits are unchanged.
 `shared_lookups_delay_requests` once reached its harness's timeout of 290 s: it analyzed its capture beside the running nodes, which have real-time priority. It now stops them first, and 16 concurrent runs took 63 to 68 s, where 10 had taken 138 to 173 s. Its measurement and limit are unchanged.
 The extension's tests hung once at `replaces a suspected page that it cannot pause`. [Bug 1341](bug-1341-extension-suite-hangs.md) has the probable cause.
-In one run beside other builds, at a load average of up to 120 on 32 CPUs, `.ci/checks/downloads` got its result before the prefilter had loaded, and `known_16_clients_start_during_outage` had late slots, with 87% on time.
+In one run beside other builds, at a load average of up to 120 on 32 CPUs, `.ci/checks/downloads` got its result before the prefilter had loaded, and `clients_start_during_outage` had late slots, with 87% on time.
 Each then passed three times, the second on CPUs of its own and with the same figures as 865e882.
 `download_in_new_tab_has_no_warning` once failed in its harness, which removed a file that the extension had just deleted. That scenario now only lists the files.
 `every_slot_is_on_time_while_all_nodes_of_an_operator_restart` once missed 161 of 3,379 slots, all within 20 s in which the load generator's own links were up to 979 ms late. Steal time is suspected, but was not recorded. Its limits are unchanged.

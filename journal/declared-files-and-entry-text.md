@@ -18,7 +18,7 @@ One rule now decides whether a file is complete, and an incomplete one applies a
 | "Lacks at most five" of what? | The last complete file, or all of the feed's entries | All. It needs no mark on each entry, and only errs towards the delay. |
 
 Three conditions of the old size guard stay, because scenarios lost entries or listed wrong ones without them: a few unknown entries in place of many (a JSON error response), a rolling window that falls below a tenth without its
-last entry (it ends with a newline, and so is complete), and an incomplete file that has lost its withdrawals. I first dropped the second; `known_cut_feed_removes_entries.py` then lost 990 of 1,000 entries without a fault.
+last entry (it ends with a newline, and so is complete), and an incomplete file that has lost its withdrawals. I first dropped the second; `cut_feed_removes_entries.py` then lost 990 of 1,000 entries without a fault.
 
 The model test found one flaw in its second case. A file with a new name counted as inherited only while another feed still named the previous publisher, so a restart of the new leader imported it. The refusal is now saved.
 

@@ -36,7 +36,7 @@ No scenario, variant, assertion or limit was removed. Every script moved, with i
 | Users of `FeedCluster` | Two workers for each operator instead of six, which lowers their load from about 0.6 CPUs to 0.5 |
 | `response_size_after_restart`, `streams_stay_open` | The cluster and agent of `lookup`, with one publisher. They wait until the agent is protected. |
 | `cold_start_expires_prefilter`, `previous_connection_answers_older_version`, `repair_from_healthy_mirror_has_gap` | `Agent` replaces their own code for its configuration and socket. |
-| `known_proxy_is_bypassed`, `no_proxy_range_is_ignored`, `lost_manifest_blocks_lane_deltas`, `late_survivor_stops_restore`, `losing_proposal_stalls_store`, `versions_continue_after_fault`, `workers_without_updates` | The package's firewall rules or stalling `fsync` replace their copies. |
+| `proxy_is_bypassed`, `no_proxy_range_is_ignored`, `lost_manifest_blocks_lane_deltas`, `late_survivor_stops_restore`, `losing_proposal_stalls_store`, `versions_continue_after_fault`, `workers_without_updates` | The package's firewall rules or stalling `fsync` replace their copies. |
 | `rebuild_retires_version_in_use` | It prints the frontends' reasons for refusals. |
 | `every_seed_keeps_every_promise` | It takes its thread count from Rayon, so that the planted bugs can limit it. |
 
@@ -63,7 +63,7 @@ The exclusive jobs leave a third of the machine idle after the build. The rest i
 
 | Change | Gain |
 |---|---|
-| The scheduler reserves single CPUs. It rounded `# cpus: 3` up to four. `machine_joins_and_leaves`, `zone_loss` and `known_14_join_storm`, whose limits are tightest, now declare the count that they had. | 20 s, modelled |
+| The scheduler reserves single CPUs. It rounded `# cpus: 3` up to four. `machine_joins_and_leaves`, `zone_loss` and `join_storm`, whose limits are tightest, now declare the count that they had. | 20 s, modelled |
 | `checks/extension interfaces`, which uses 1.2 CPUs, has two instead of four. | About 10 s, modelled |
 | The simulator's tests run on idle time, since their clock is virtual. The exclusive jobs get 14 of 32 CPUs instead of 10. | 40 s together, modelled with a guess of 2,300 of the 3,125 CPU seconds of `tests/workspace` |
 | Planted bugs: one selection of packages, no optimization of nine packages that no test runs, and four threads for a test of many seeds. Each thread finishes its seed after the first failure, and there were 22. | 20 s, modelled with a guess of 30% of the job |

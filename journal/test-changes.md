@@ -211,7 +211,7 @@ a new signature, or add a case. [Bug 602](bug-602-loosened-checks.md) and [bug 6
 | A mistake in one feed's settings no longer stops the others | Accepted. The test requires that feed to stay unchanged |
 | The model in `sources/operations.rs` keeps manual entries under `allow`, and records every delete | Stricter. It had modelled bug 301 |
 | An extension test waits for a covered page's commit, not its load | Accepted. That page is now paused, and the assertions are unchanged |
-| `known_safe_browsing_port_taken.py` uses the packaged socket unit | **Narrower.** It shows that the packaged port cannot be taken. A port that the agent binds itself, as in a local cluster, still can |
+| `safe_browsing_port_taken.py` uses the packaged socket unit | **Narrower.** It shows that the packaged port cannot be taken. A port that the agent binds itself, as in a local cluster, still can |
 | `.ci/checks/transports` adds no source routes | Stricter. They hid bug 505 |
 | `client_leaves_a_group_that_is_cut_off…` allows 33 ticks instead of 21 for a group without stores | **Weaker**, as the cost of [bug 764](bug-764-clients-leave-serving-group.md). The client now leaves only after its version has expired, so it is refused for some ticks |
 
