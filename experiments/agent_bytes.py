@@ -4,6 +4,7 @@
 Usage, as root: unshare --net agent_bytes.py BINARY [OPTIONS OF `cluster up`]
 
 The list is short, but the link profile has the `max_depth` of 16 million records, which alone fixes the sizes.
+Releases without `resize` need a table of that capacity.
 """
 
 import json
@@ -15,7 +16,7 @@ import time
 from pathlib import Path
 
 TICK_SECONDS, TICK_COUNT = 30, 10
-MAX_DEPTH = 22
+MAX_DEPTH, MAX_RECORDS = 22, 16_000_000
 IPV4_UDP_HEADER_SIZE = 28
 
 
@@ -47,14 +48,16 @@ def main() -> None:
     binary, *options = sys.argv[1:]
     # Without segmentation offload, the capture has each datagram as a network would.
     run_command("ip", "link", "set", "lo", "up", "gso_max_segs", 1)
+    can_resize = "  resize " in run_command(binary, "--help")
     with tempfile.TemporaryDirectory() as scratch:
         directory = Path(scratch, "cluster")
         try:
             run_command(
-                binary, "cluster", "up", "--dir", directory, "--profile", "fleet", "--synthetic", 1000, "--max-records", 2000,
-                "--clients", 20, "--worker-threads", 1, *options,
+                binary, "cluster", "up", "--dir", directory, "--profile", "fleet", "--synthetic", 1000,
+                "--max-records", 2000 if can_resize else MAX_RECORDS, "--clients", 20, "--worker-threads", 1, *options,
             )  # fmt: skip
-            run_command(binary, "resize", "--dir", directory, "--max-depth", MAX_DEPTH)
+            if can_resize:
+                run_command(binary, "resize", "--dir", directory, "--max-depth", MAX_DEPTH)
             time.sleep(2 * TICK_SECONDS)
             datagrams = capture_agent(binary, directory)
         finally:

@@ -22,7 +22,6 @@ from pathlib import Path
 
 from capacity import (
     SAMPLE_SECONDS,
-    TICK_SECONDS,
     Json,
     Ramp,
     Step,
@@ -192,7 +191,7 @@ def main() -> None:
     observer.print_rollout(ramp)
     # In the first ticks, only the checks with short waits have ended.
     end = int((best_index + 1) * options.step_seconds / SAMPLE_SECONDS)
-    print_waits(ramp.samples[min(end // 2, int(4 * TICK_SECONDS / SAMPLE_SECONDS)) : end])
+    print_waits(ramp.samples[min(end // 2, int(4 * options.tick_seconds / SAMPLE_SECONDS)) : end])
     print_capacity(ramp)
 
 
