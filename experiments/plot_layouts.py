@@ -22,8 +22,9 @@ def read_numbers(label: str, index: int) -> list[float]:
 def main() -> None:
     pyplot.rcParams.update({"svg.fonttype": "none", "svg.hashsalt": "layouts"})
     figure, plots = pyplot.subplots(1, 4, figsize=(11, 2.2), sharey=True, layout="constrained")
-    panels = {
-        "Browsers per core": read_numbers("Browsers per core", 0),
+    capacities = read_numbers("Browsers per core", 0)
+    panels: dict[str, list[float]] = {
+        "Browsers per core, rounded ratio": [round(capacity / capacities[1]) for capacity in capacities],
         "MB a day": read_numbers("A client's MB", 0),
         "Decision, p99 (s)": read_numbers("Wait for a decision", 1),
         "Long detail, p99 (s)": read_numbers("Wait for a record", 1),

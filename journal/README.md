@@ -301,6 +301,7 @@ A bug file is listed under the decision that it concerns, or under the one that 
 - [What the fixes after a0def54 cost on the lookup path](cost-of-fixes.md)
 - [Where the time goes](time-breakdown.md)
 - [The planned topology](planned-topology.md)
+- [The gains of release 0.3.0](gains-0.3.0.md)
 
 ## Independent checks
 
