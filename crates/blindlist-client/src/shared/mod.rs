@@ -175,6 +175,7 @@ impl ClientState {
     }
 
     pub fn stop_threads(&self) {
+        self.reads.stop_threads();
         self.is_stopped.store(true, Ordering::Relaxed);
         [&self.link_thread, &self.queue_worker, &self.filter_worker, &self.filter_loader]
             .into_iter()

@@ -2,9 +2,10 @@
 //!
 //! A read from a disk can stall for any time, so each caller's reads run on a thread of its own, which nothing joins.
 //! A check that waits for one can be cancelled, times out, and is never taken to match.
+//! Where no read can be known to be cached, as outside Linux, every check comes here, so the threads are reused.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::sync::{Arc, Condvar, Mutex, OnceLock, Weak};
+use std::sync::{Arc, Condvar, Mutex, OnceLock, Weak, mpsc};
 use std::thread;
 use std::time::Duration;
 
@@ -19,14 +20,16 @@ use crate::{CallerId, Refusal};
 const MAX_WAIT: Duration = Duration::from_millis(50);
 /// The weight of one caller's waiting checks. A connection of the agent has at most 1,024.
 const MAX_WEIGHT: usize = 2048;
+/// The threads that are kept for later callers.
+const MAX_IDLE_THREADS: usize = 4;
 
 type ReadClock = fn() -> Now;
 
-/// The checks of a caller whose thread is running, in order, each with a unique ticket.
+/// The checks of a caller that has a thread, in order, each with a unique ticket.
 #[derive(Default)]
 struct Reader {
     checks: VecDeque<(u64, Check)>,
-    /// Whether a caller has waited in vain since the thread started.
+    /// Whether a caller has waited in vain since it got the thread.
     is_slow: bool,
 }
 
@@ -34,6 +37,9 @@ struct Reader {
 struct Readers {
     by_caller: BTreeMap<CallerId, Reader>,
     last_ticket: u64,
+    /// Each thread waits for its next caller, and ends when its sender is dropped.
+    idle_threads: Vec<mpsc::Sender<CallerId>>,
+    is_stopped: bool,
 }
 
 #[derive(Default)]
@@ -52,15 +58,11 @@ impl PendingReads {
             .by_caller
             .get(&caller)
             .map(|reader| reader.checks.iter().map(|(_, check)| check.get_weight()).sum());
-        let spawn_thread = || {
-            let reads = Arc::clone(self);
-            thread::Builder::new().name("blindlist-read".into()).spawn(move || reads.run_reader(caller)).is_ok()
-        };
-        if shared.is_stopped() {
+        if readers.is_stopped {
             return check.send_refusal(now, Refusal::Stopped);
         }
         if !weight.map_or_else(
-            || readers.by_caller.len() < MAX_CALLERS && spawn_thread(),
+            || readers.by_caller.len() < MAX_CALLERS && self.assign_thread(&mut readers, caller),
             |weight: usize| weight < MAX_WEIGHT,
         ) {
             return check.send_refusal(now, Refusal::QueueFull);
@@ -97,9 +99,23 @@ impl PendingReads {
         readers.by_caller.values().flat_map(|reader| &reader.checks).map(|(_, check)| check.get_expiry()).min()
     }
 
-    fn run_reader(&self, caller: CallerId) {
+    /// Refuses later checks, and ends each thread once it is idle.
+    pub fn stop_threads(&self) {
+        let mut readers = lock(&self.readers);
+        readers.is_stopped = true;
+        readers.idle_threads.clear();
+    }
+
+    /// Returns false if no thread is idle and none can be started.
+    fn assign_thread(self: &Arc<Self>, readers: &mut Readers, caller: CallerId) -> bool {
+        let reads = Arc::clone(self);
+        readers.idle_threads.pop().is_some_and(|thread| thread.send(caller).is_ok())
+            || thread::Builder::new().name("blindlist-read".into()).spawn(move || reads.run_reader(caller)).is_ok()
+    }
+
+    fn run_reader(&self, mut caller: CallerId) {
         let (client, read_clock) = self.client.get().expect("only a client with threads submits checks");
-        while let Some((ticket, hashes)) = self.get_next_read(caller) {
+        while let Some((ticket, hashes)) = self.wait_for_read(&mut caller) {
             // The client may be dropped during the read.
             let filter = client.upgrade().and_then(|shared| lock(&shared.view).get_filter().cloned());
             let matches = filter.map(|filter| ReadMatches::read(&filter, &hashes));
@@ -113,15 +129,22 @@ impl PendingReads {
         }
     }
 
-    /// Returns `None` if the thread of `caller` must end.
-    fn get_next_read(&self, caller: CallerId) -> Option<(u64, Vec<Hash>)> {
-        let mut readers = lock(&self.readers);
-        let next =
-            readers.by_caller.get(&caller)?.checks.front().map(|(ticket, check)| (*ticket, check.get_hashes().into()));
-        if next.is_none() {
-            readers.by_caller.remove(&caller);
+    /// Returns the next read of `caller`, or else waits for another caller. Returns `None` if the thread must end.
+    fn wait_for_read(&self, caller: &mut CallerId) -> Option<(u64, Vec<Hash>)> {
+        loop {
+            let mut readers = lock(&self.readers);
+            if let Some((ticket, check)) = readers.by_caller.get(caller)?.checks.front() {
+                return Some((*ticket, check.get_hashes().into()));
+            }
+            readers.by_caller.remove(caller);
             self.has_ended.notify_all();
+            if readers.is_stopped || readers.idle_threads.len() == MAX_IDLE_THREADS {
+                return None;
+            }
+            let (sender, callers) = mpsc::channel();
+            readers.idle_threads.push(sender);
+            drop(readers);
+            *caller = callers.recv().ok()?;
         }
-        next
     }
 }

@@ -432,30 +432,53 @@ fn cancellation_skips_the_check_of_a_batch_with_the_same_id() {
     assert_eq!([batch_events, events].map(|events| Some(events.try_recv().ok()?.update)), [None, Some(expected)]);
 }
 
+/// Has nothing in memory, and calls its function before each read.
+struct UncachedStorage<F>(Arc<dyn SnapshotStorage>, F);
+
+impl<F: Fn() + Send + Sync> SnapshotStorage for UncachedStorage<F> {
+    fn get_size(&self) -> std::io::Result<u64> {
+        self.0.get_size()
+    }
+    fn read_bytes(&self, offset: u64, buffer: &mut [u8]) -> std::io::Result<()> {
+        self.1();
+        self.0.read_bytes(offset, buffer)
+    }
+    fn read_cached_bytes(&self, _: u64, _: &mut [u8]) -> std::io::Result<()> {
+        Err(std::io::ErrorKind::WouldBlock.into())
+    }
+}
+
+fn start_uncached_client(fixture: &Fixture, timeout: Duration, on_read: impl Fn() + Send + Sync + 'static) -> Client {
+    let filter = fixture.download_filter(vec![fixture.get_source("files")]).unwrap();
+    let storage = Arc::new(UncachedStorage(Arc::clone(filter.contents.filter.get_storage()), on_read));
+    let contents = FilterContents::open(&filter.version, Snapshot { id: 0, storage }, &[]).unwrap().into();
+    let (filter_sources, check_timeout) = (vec![fixture.get_source("missing")], Some(timeout));
+    let options = ClientOptions { filter_sources, check_timeout, disable_links: true, ..ClientOptions::default() };
+    let client = Client::start(&fixture.config, options).unwrap();
+    client.checker().get_shared().set_first_filter(VersionedFilter { contents, ..filter });
+    client
+}
+
+#[test]
+fn uncached_reads_reuse_their_thread_which_ends_with_the_client() {
+    let (fixture, (sender, threads)) = (Fixture::new(1), mpsc::channel());
+    let client = start_uncached_client(&fixture, TIMEOUT, move || drop(sender.send(thread::current())));
+    let reads = Arc::downgrade(&client.checker().get_shared().reads);
+    for index in 0..100 {
+        let result = client.check_url(CallerId(0), format!("{index}.test"));
+        assert!(matches!(result, CheckResult::Refused { suspected: true, .. }), "index={index}: {result:?}");
+    }
+    let readers = threads.try_iter().filter(|thread| thread.name() == Some("blindlist-read"));
+    assert_eq!(readers.map(|thread| thread.id()).collect::<std::collections::HashSet<_>>().len(), 1);
+    drop(client);
+    wait_until(|| reads.strong_count() == 0);
+}
+
 #[test]
 fn stalled_read_blocks_no_caller_and_its_checks_can_be_cancelled_time_out_or_finish() {
-    /// Has nothing in memory, and reads only while its lock is not held for writing.
-    struct StallingStorage(Arc<dyn SnapshotStorage>, Arc<std::sync::RwLock<()>>);
-    impl SnapshotStorage for StallingStorage {
-        fn get_size(&self) -> std::io::Result<u64> {
-            self.0.get_size()
-        }
-        fn read_bytes(&self, offset: u64, buffer: &mut [u8]) -> std::io::Result<()> {
-            let _guard = self.1.read();
-            self.0.read_bytes(offset, buffer)
-        }
-        fn read_cached_bytes(&self, _: u64, _: &mut [u8]) -> std::io::Result<()> {
-            Err(std::io::ErrorKind::WouldBlock.into())
-        }
-    }
     let (fixture, stall) = (Fixture::new(1), Arc::<std::sync::RwLock<()>>::default());
-    let filter = fixture.download_filter(vec![fixture.get_source("files")]).unwrap();
-    let storage = Arc::new(StallingStorage(Arc::clone(filter.contents.filter.get_storage()), Arc::clone(&stall)));
-    let contents = FilterContents::open(&filter.version, Snapshot { id: 0, storage }, &[]).unwrap().into();
-    let (filter_sources, check_timeout) = (vec![fixture.get_source("missing")], Some(Duration::from_secs(3)));
-    let options = ClientOptions { filter_sources, check_timeout, disable_links: true, ..ClientOptions::default() };
-    let (client, (sender, events)) = (Client::start(&fixture.config, options).unwrap(), mpsc::channel());
-    client.checker().get_shared().set_first_filter(VersionedFilter { contents, ..filter });
+    let (read_lock, (sender, events)) = (Arc::clone(&stall), mpsc::channel());
+    let client = start_uncached_client(&fixture, Duration::from_secs(3), move || drop(read_lock.read()));
     let submit_check = |id| client.checker().submit_check(read_clock(), CallerId(0), id, b"7.test", &sender);
     let receive_update = || events.recv_timeout(TIMEOUT).map(|event| (event.check_id, event.update)).unwrap();
     let create_refusal = |reason| {
