@@ -7,13 +7,13 @@ STALL_SECONDS. Six connections check unlisted URLs meanwhile. Afterwards a furth
 import glob
 import json
 import socket
-import subprocess
 import threading
 import time
 
 from harness.agent import Agent
 from harness.cluster import start_fleet
 from harness.disks import UNCACHED_READS
+from harness.processes import attach_strace
 from harness.scenario import IS_CONTROL, print_log, run_scenario, wait_until
 
 STALL_SECONDS = 5 if IS_CONTROL else 12
@@ -43,18 +43,14 @@ def test_stall() -> bool:
             if (event := json.loads(line))["event"] != "hello":
                 events.setdefault(url, []).append(event | {"seconds": round(time.monotonic() - start_time, 1)})
 
-    strace = subprocess.Popen(
-        [
-            "strace",
-            "-qfo/dev/null",
-            "-epread64,preadv2",
-            UNCACHED_READS,
-            f"-P{snapshot_path}",
-            "-einject=pread64:delay_enter=200s:when=1",
-            f"-p{agent.process.pid}",
-        ]
+    strace = attach_strace(
+        agent.process.pid,
+        "-o/dev/null",
+        "-epread64,preadv2",
+        UNCACHED_READS,
+        f"-P{snapshot_path}",
+        "-einject=pread64:delay_enter=200s:when=1",
     )
-    time.sleep(1)
     for url in UNLISTED_URLS:
         threading.Thread(target=record_events, args=(url,), daemon=True).start()
         time.sleep(0.05)

@@ -6,13 +6,13 @@ All are unlisted. With --control there are no other connections.
 
 import collections
 import glob
-import subprocess
 import threading
 import time
 
 from harness.agent import Agent
 from harness.cluster import start_fleet
 from harness.disks import UNCACHED_READS
+from harness.processes import attach_strace
 from harness.scenario import IS_CONTROL, print_log, run_scenario, wait_until
 
 CONNECTION_COUNT, DURATION_SECONDS = 0 if IS_CONTROL else 24, 25
@@ -23,18 +23,14 @@ def test_slow_disk() -> bool:
     agent = Agent("agent", cluster.client_file, [cluster.filter_directory])
     assert wait_until(lambda: glob.glob(f"{agent.directory}/state/*/filter.log") and agent.is_protected(), 60)
     [snapshot_path] = glob.glob(f"{agent.directory}/state/*/*.snapshot")
-    subprocess.Popen(
-        [
-            "strace",
-            "-qfo/dev/null",
-            "-epread64,preadv2",
-            UNCACHED_READS,
-            f"-P{snapshot_path}",
-            "-einject=pread64:delay_enter=20ms",
-            f"-p{agent.process.pid}",
-        ]
+    attach_strace(
+        agent.process.pid,
+        "-o/dev/null",
+        "-epread64,preadv2",
+        UNCACHED_READS,
+        f"-P{snapshot_path}",
+        "-einject=pread64:delay_enter=20ms",
     )
-    time.sleep(1)
     outcomes, latencies = collections.Counter(), collections.defaultdict(list)
 
     def run_checks(kind: str, url_format: str) -> None:

@@ -7,9 +7,9 @@ follow. With --control the disk does not stall.
 import glob
 import json
 import os
-import subprocess
 import time
 
+from harness.processes import attach_strace
 from harness.recording.deployment import Deployment
 from harness.scenario import IS_CONTROL, run_scenario, start_thread, wait_until
 
@@ -22,8 +22,7 @@ def test_scenario() -> bool:
     assert deployment.wait_for_agents(30), "the agent is not protected"
     injection = [] if IS_CONTROL else ["-e", "inject=write,pwrite64:delay_enter=200s"]
     injection += [f"-P{os.path.abspath(path)}" for path in glob.glob("agent/state/**", recursive=True)]
-    subprocess.Popen(["strace", "-qfo", "strace.log", "-e", "write,pwrite64", *injection, f"-p{agent.process.pid}"])
-    time.sleep(1)
+    attach_strace(agent.process.pid, "-o", "strace.log", "-e", "write,pwrite64", *injection)
     version = deployment.publish_step({"new.test/": ["malware", "new"]})
     assert wait_until(lambda: deployment.get_status("agent")["version"] == version, 40), "the agent lacks the version"
     time.sleep(1)

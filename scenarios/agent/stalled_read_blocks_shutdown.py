@@ -4,13 +4,13 @@ strace delays each read of the snapshot, and one check starts such a read. With 
 """
 
 import glob
-import subprocess
 import threading
 import time
 
 from harness.agent import Agent
 from harness.cluster import start_fleet
 from harness.disks import UNCACHED_READS
+from harness.processes import attach_strace
 from harness.scenario import IS_CONTROL, ignore_os_errors, print_log, run_scenario, wait_until
 
 EXIT_TIMEOUT_SECONDS = 25
@@ -22,18 +22,9 @@ def test_shutdown() -> bool:
     assert wait_until(lambda: glob.glob(f"{agent.directory}/state/*/filter.log") and agent.is_protected(), 30)
     [snapshot_path] = glob.glob(f"{agent.directory}/state/*/*.snapshot")
     injection = [] if IS_CONTROL else ["-einject=pread64:delay_enter=200s"]
-    subprocess.Popen(
-        [
-            "strace",
-            "-qfo/dev/null",
-            "-epread64,preadv2",
-            UNCACHED_READS,
-            f"-P{snapshot_path}",
-            *injection,
-            f"-p{agent.process.pid}",
-        ]
+    attach_strace(
+        agent.process.pid, "-o/dev/null", "-epread64,preadv2", UNCACHED_READS, f"-P{snapshot_path}", *injection
     )
-    time.sleep(1)
     threading.Thread(
         target=lambda: wait_until(ignore_os_errors(lambda: agent.check_url("http://news.test/")), 1), daemon=True
     ).start()

@@ -8,11 +8,11 @@ import glob
 import subprocess
 import sys
 import threading
-import time
 
 from harness.agent import Agent, find_threat_matches
 from harness.cluster import start_fleet
 from harness.disks import UNCACHED_READS
+from harness.processes import attach_strace
 from harness.scenario import IS_CONTROL, ignore_os_errors, print_log, run_scenario, wait_until
 
 HAS_LINKS = "--start-without-links" not in sys.argv
@@ -26,15 +26,16 @@ def test_stall() -> bool:
     assert wait_until(lambda: glob.glob(f"{agent.directory}/state/*/filter.log"), 30)
     assert wait_until(lambda: agent.is_protected() or not HAS_LINKS, 30)
     [snapshot_path] = glob.glob(f"{agent.directory}/state/*/*.snapshot")
-    strace = ["strace", "-qfo", "strace.log", "-e", "pread64,preadv2", f"-P{snapshot_path}"]
-    strace += [UNCACHED_READS]
-    strace += [] if IS_CONTROL else ["-e", "inject=pread64:delay_enter=200s"]
+    options = ["-o", "strace.log", "-e", "pread64,preadv2", f"-P{snapshot_path}"]
+    options += [UNCACHED_READS]
+    options += [] if IS_CONTROL else ["-e", "inject=pread64:delay_enter=200s"]
     if HAS_LINKS:
-        subprocess.Popen([*strace, f"-p{agent.process.pid}"])
-        time.sleep(2)
+        attach_strace(agent.process.pid, *options)
     else:
         agent.stop_process()
-        subprocess.Popen([*strace, "blindlist", "agent", "--config", f"{agent.directory}/config.toml"])
+        subprocess.Popen(
+            ["strace", "-qf", *options, "blindlist", "agent", "--config", f"{agent.directory}/config.toml"]
+        )
         assert wait_until(ignore_os_errors(agent.get_status), 20)
     results = {}
     requests = {

@@ -4,11 +4,11 @@ strace delays writes to the agent's log of prefilter changes, and two versions f
 """
 
 import glob
-import subprocess
 import time
 
 from harness.agent import Agent
 from harness.cluster import start_fleet
+from harness.processes import attach_strace
 from harness.scenario import IS_CONTROL, print_log, run_scenario, wait_until
 
 
@@ -18,9 +18,7 @@ def test_protection() -> bool:
     assert wait_until(lambda: agent.is_protected() and glob.glob(f"{agent.directory}/state/*/filter.log"), 30)
     [log_path] = glob.glob(f"{agent.directory}/state/*/filter.log")
     injection = [] if IS_CONTROL else ["-e", "inject=write:delay_enter=200s"]
-    strace = ["strace", "-qfo", "strace.log", "-e", "write", f"-P{log_path}", *injection]
-    subprocess.Popen([*strace, f"-p{agent.process.pid}"])
-    time.sleep(2)
+    attach_strace(agent.process.pid, "-o", "strace.log", "-e", "write", f"-P{log_path}", *injection)
     for url in ["first.test", "second.test"]:
         cluster.publish_urls([url])
         time.sleep(8)

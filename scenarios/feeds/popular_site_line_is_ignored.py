@@ -3,9 +3,6 @@
 Control: the lines have only the hosts.
 """
 
-import signal
-import time
-
 from harness.feed_cluster import FeedCluster, write_file
 from harness.records import create_hosts
 from harness.scenario import IS_CONTROL, run_scenario
@@ -20,9 +17,7 @@ def test_scenario():
     cluster.edit_config("publisher-0", lambda text: f'{text}popular_sites_file = "{path}"\n')
     cluster.start_cluster()
     write_file("popular.txt", HOSTS if IS_CONTROL else ["1,bank.example", "shop.example # a partner"])
-    cluster.send_signal(signal.SIGHUP, "publisher-0")
-    time.sleep(3)
-    if "kept the previous configuration" in cluster.read_log("publisher-0"):
+    if "kept the previous configuration" in cluster.reload_node("publisher-0"):
         return False, "the reload is refused"
     cluster.write_feed("a.txt", HOSTS + create_hosts("base", 10))
     listed_count = sum(cluster.check_url(host) == "listed" for host in HOSTS)

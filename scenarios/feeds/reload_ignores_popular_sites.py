@@ -4,8 +4,6 @@ Control: a restart instead of the reload.
 """
 
 import re
-import signal
-import time
 
 from harness.feed_cluster import FeedCluster, write_file
 from harness.records import create_hosts
@@ -23,10 +21,7 @@ def test_scenario():
         cluster.stop_publisher()
         cluster.start_publisher()
     else:
-        log_size = len(cluster.read_log("publisher-0"))
-        cluster.send_signal(signal.SIGHUP, "publisher-0")
-        time.sleep(3)
-        log = cluster.read_log("publisher-0")[log_size:]
+        log = cluster.reload_node("publisher-0")
         print("log:", [line for line in log.splitlines() if "configuration" in line])
         if re.search("kept the previous configuration|needs a restart", log):
             return False, "the reload is refused"

@@ -141,6 +141,16 @@ class Cluster:
     def send_signal(self, signal_number: int, *names: str) -> None:
         signal_processes([self.pids[name] for name in names], signal_number)
 
+    def reload_node(self, name: str) -> str:
+        """Sends SIGHUP, and returns what the node logs until it has applied or refused its configuration."""
+        offset = len(self.read_log(name))
+        self.send_signal(signal.SIGHUP, name)
+        wait_or_fail(
+            lambda: re.search("(reloaded the|kept the previous) configuration", self.read_log(name)[offset:]),
+            description=f"{name} has logged no result of the reload",
+        )
+        return self.read_log(name)[offset:]
+
     def kill_nodes(self, *names: str) -> None:
         self.send_signal(signal.SIGKILL, *names)
         are_stopped = wait_until(lambda: not any(is_process_running(self.pids[name]) for name in names), 10, 0.01)
@@ -189,6 +199,13 @@ class Cluster:
         """Lists added as phishing without a detail, and returns the number of the saved version."""
         result = self.run_update(encode_url_update(added, removed), ["--dir", self.directory], 90, check=True)
         return require(find_version(result), result)
+
+    def wait_for_filter_files(self, version: int = 1) -> None:
+        """publisher-0 writes the prefilter files of a version after it has confirmed that version."""
+        wait_or_fail(
+            lambda: (self.get_details("publisher-0").get("filter_file_version") or 0) >= version,
+            description=f"publisher-0 has not written the prefilter files of version {version}",
+        )
 
     def export_backup(self, path: StrPath = "backup.seed") -> None:
         self.run_node_command("publisher-0", "export", "--seed-file", path)

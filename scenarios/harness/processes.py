@@ -6,7 +6,7 @@ import subprocess
 from collections.abc import Mapping, Sequence
 from pathlib import Path
 
-from harness.scenario import require
+from harness.scenario import ignore_os_errors, require, wait_or_fail
 
 StrPath = str | Path
 Result = subprocess.CompletedProcess[str]
@@ -47,6 +47,19 @@ def start_process(
             stderr=log_file,
             env={**os.environ, **(environment or {})},
         )
+
+
+def attach_strace(pid: int, *options: str) -> Process:
+    """Returns once strace traces every thread of the process."""
+    strace = subprocess.Popen(["strace", "-qf", *options, f"-p{pid}"])
+
+    def is_attached() -> bool:
+        return all(
+            f"TracerPid:\t{strace.pid}\n" in path.read_text() for path in Path(f"/proc/{pid}/task").glob("*/status")
+        )
+
+    wait_or_fail(ignore_os_errors(is_attached), description=f"strace has not attached to process {pid}")
+    return strace
 
 
 def is_process_running(pid: int) -> bool:

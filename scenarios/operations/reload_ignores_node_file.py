@@ -5,9 +5,7 @@ The publisher gets a `feed_directory`, and a frontend's `certificate_file` is re
 
 import os
 import re
-import signal
 import ssl
-import time
 from pathlib import Path
 
 from harness.cluster import start_fast_cluster
@@ -28,26 +26,26 @@ def edit_node_file(name, pattern, replacement):
     path.write_text(re.sub(pattern, replacement, path.read_text(), count=1))
 
 
-def restart_node(name):
-    run_shell(f"blindlist cluster down --dir cluster {name} && blindlist cluster start --dir cluster {name}")
+def restart_node(cluster, name):
+    """Returns what the node logs until it is ready."""
+    offset = len(cluster.read_log(name))
+    cluster.run_command("cluster down", name)
+    cluster.launch_nodes(name)
+    cluster.wait_until_ready([name])
+    return cluster.read_log(name)[offset:]
 
 
 def has_bug():
     cluster = start_fast_cluster()
     write_certificate("old.test")
     edit_node_file("a-frontend-0", "^", f'certificate_file = "{os.getcwd()}/frontend.pem"\n')
-    restart_node("a-frontend-0")
-    time.sleep(2)
+    restart_node(cluster, "a-frontend-0")
     expected_certificate = write_certificate("new.test")
     run_shell("mkdir feeds && echo new.example >feeds/feed.txt")
     edit_node_file("publisher-0", r"\[publisher\]\n", f'[publisher]\nfeed_directory = "{os.getcwd()}/feeds"\n')
     nodes, new_lines = cluster.get_launcher_nodes(), {}
     for name in ("publisher-0", "a-frontend-0"):
-        log_path = Path(f"cluster/logs/{name}.log")
-        offset = len(log_path.read_text())
-        restart_node(name) if IS_CONTROL else os.kill(nodes[name]["pid"], signal.SIGHUP)
-        time.sleep(2)
-        new_lines[name] = log_path.read_text()[offset:]
+        new_lines[name] = restart_node(cluster, name) if IS_CONTROL else cluster.reload_node(name)
         print_log(f"{name}: {new_lines[name].strip()[-200:]}")
     host, port = nodes["a-frontend-0"]["address"].rsplit(":", 1)
 

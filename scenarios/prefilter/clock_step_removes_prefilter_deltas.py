@@ -1,7 +1,5 @@
 """PRE3: one version issued with the publisher's clock 15 days ahead removes the prefilter deltas before the last snapshot."""
 
-import time
-
 from harness.scenario import IS_CONTROL, run_scenario
 from harness.store_cluster import STORES, StoreCluster
 
@@ -13,8 +11,8 @@ def check_retention():
 
     def publish_versions(label, version_count):
         for index in range(version_count):
-            cluster.publish_records({f"{label}-{index}.example": label})
-        time.sleep(1)
+            version = cluster.publish_records({f"{label}-{index}.example": label})
+        cluster.wait_for_filter_files(version)
         return {path.name for path in (cluster.directory / "filters").glob("[0-9]*.delta")}
 
     publish_versions("early", 10)

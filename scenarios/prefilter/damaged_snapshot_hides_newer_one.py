@@ -34,6 +34,7 @@ def test_damaged_snapshot() -> bool:
         agent.stop_process()
     version = cluster.publish_urls([f"new-{index}.test" for index in range(20_000)])
     assert wait_until(lambda: reference_agent.get_status()["version"] == version, 120)
+    cluster.wait_for_filter_files(version)
     for name in sorted(os.listdir(cluster.filter_directory), key=lambda name: name == "filter.pointer"):
         if name != os.path.basename(damaged_path):
             shutil.copy(f"{cluster.filter_directory}/{name}", mirror.directory)

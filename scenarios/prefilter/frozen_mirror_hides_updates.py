@@ -5,7 +5,6 @@ The client never asks the preferred mirror again, reports each update as complet
 """
 
 import shutil
-import time
 
 from harness.c_api import Client
 from harness.cluster import start_fleet
@@ -25,7 +24,7 @@ def test_update():
     first.error_status, request_count = None, len(first.requests)
     for index in range(4):
         version = cluster.publish_urls([f"new-{index}.test"])
-        time.sleep(1)
+        cluster.wait_for_filter_files(version)
         is_complete, is_suspected = client.update_prefilter(), client.check_url("new-0.test")["is_suspected"]
         print_log(
             f"saved_version={version} is_complete={is_complete} is_suspected={is_suspected} "

@@ -8,7 +8,6 @@ mirror's files. Requires libfaketime.
 
 import os
 import shutil
-import time
 
 from harness.agent import Agent
 from harness.cluster import start_fleet
@@ -28,13 +27,11 @@ def test_catch_up() -> bool:
     cluster.publish_urls(["backup.test"])
     cluster.export_backup()
     cluster.restore_backup()
-    cluster.publish_urls(["old.test"])
-    time.sleep(1)
+    cluster.wait_for_filter_files(cluster.publish_urls(["old.test"]))
     shutil.copytree(cluster.filter_directory, first.directory)
     del os.environ["LD_PRELOAD"]
     cluster.restore_backup()
-    print_log("saved version", cluster.publish_urls(["new.test"]))
-    time.sleep(1)
+    cluster.wait_for_filter_files(cluster.publish_urls(["new.test"]))
     first.error_status, second.requests[:] = 404 if IS_CONTROL else None, []
     agent.start_process()
     is_suspected = wait_until(lambda: agent.check_url("new.test").get("suspected"), 25)

@@ -25,6 +25,7 @@ def test_restore() -> bool:
     cluster.export_backup()
     version = cluster.publish_urls(["lost.test"])
     assert wait_until(lambda: agent.get_status()["version"] == version, 30)
+    cluster.wait_for_filter_files(version)
     if not IS_CONTROL:
         mirror.directory = shutil.copytree(cluster.filter_directory, "copy")
     cluster.restore_backup()

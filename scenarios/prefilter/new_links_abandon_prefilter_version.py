@@ -20,6 +20,7 @@ URL = "http://www.listed-7.example/account/login?next=1"
 
 def test_new_links() -> bool:
     cluster = start_fleet(tick_ms=15000)
+    cluster.wait_for_filter_files()
     shutil.copytree(cluster.filter_directory, "mirror")
     mirror = Mirror("mirror", 8000)
     agent = Agent("agent", cluster.client_file, [mirror.url])

@@ -18,8 +18,7 @@ def test_stored_prefilter() -> bool:
     agent = Agent("agent", cluster.client_file, [slow.url], "disable_links = true")
     assert wait_until(lambda: agent.get_status()["protection"]["cause"] == "links_disabled", 20)
     agent.stop_process()
-    cluster.publish_urls([f"bulk-{index}.test" for index in range(8000)])
-    time.sleep(1)
+    cluster.wait_for_filter_files(cluster.publish_urls([f"bulk-{index}.test" for index in range(8000)]))
     slow.bytes_per_second = 100 if IS_CONTROL else 3000
     agent.start_process()
     cluster.publish_urls(["new.test"])

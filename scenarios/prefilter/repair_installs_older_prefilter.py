@@ -15,6 +15,7 @@ from harness.scenario import IS_CONTROL, get_option, print_log, run_scenario, wa
 
 def test_repair():
     cluster = LookupCluster("--profile fleet --tick-ms 1000 --clients 50 --synthetic 20000")
+    cluster.wait_for_filter_files()
     shutil.copytree("cluster/filters", "mirror")
     agent = MonitoredAgent(0, "cluster/public/client.toml", "mirror")
     wait_for_agents([agent], 40)

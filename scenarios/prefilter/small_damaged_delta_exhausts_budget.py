@@ -35,11 +35,13 @@ def test_damaged_delta() -> bool:
 
     def publish_records(prefix: str, record_count: int) -> int:
         version = cluster.publish_urls([f"{prefix}-{index}.test" for index in range(record_count)])
-        assert wait_until(lambda: glob.glob(f"{cluster.filter_directory}/{version}-*.delta"), 30)
+        cluster.wait_for_filter_files(version)
+        assert glob.glob(f"{cluster.filter_directory}/{version}-*.delta")
         assert wait_until(lambda: reference_agent.get_status()["version"] == version, 120)
         copy_new_files()
         return version
 
+    cluster.wait_for_filter_files()
     shutil.copytree(cluster.filter_directory, mirror_directory)
     source = Mirror(mirror_directory, 8000).url if IS_HTTP else mirror_directory
     agent = Agent("agent", cluster.client_file, [source])

@@ -7,7 +7,6 @@ its clock, reports success, and does not ask its healthy third mirror. Requires 
 
 import os
 import shutil
-import time
 
 from harness.c_api import Client
 from harness.cluster import start_fleet
@@ -22,14 +21,12 @@ def test_update() -> bool:
     cluster, mirrors = start_fleet(), []
     for index in range(2):
         if index == 0 or not IS_CONTROL:
-            cluster.publish_urls([f"old-{index}.test"])
-        time.sleep(1)
+            cluster.wait_for_filter_files(cluster.publish_urls([f"old-{index}.test"]))
         mirrors.append(Mirror(shutil.copytree(cluster.filter_directory, f"frozen-{index}"), 8001 + index))
     del os.environ["LD_PRELOAD"]
     for command in ["down", "up"]:
         run_command("blindlist", "cluster", command, "--dir", cluster.directory)
-    cluster.publish_urls(["new.test"])
-    time.sleep(1)
+    cluster.wait_for_filter_files(cluster.publish_urls(["new.test"]))
     mirrors.append(Mirror(cluster.filter_directory, 8003))
     is_broken = False
     for mirror_count in [2, 3]:
