@@ -56,3 +56,13 @@ a waking thread waits for the running thread's slice to end, whatever the weight
 Nice 19 and `SCHED_IDLE` have weights of 15 and 3 against 1,024, so one compiler on the same core would stop the scan.
 The slice settings need `sched_setattr`, for which no safe wrapper was found. Chosen: nice 5 for scans everywhere, and
 `SCHED_RR` for a server's driver thread where the system permits it. The library never takes real-time priority by itself.
+
+## Real-time priority at the exit
+
+A test failed in one of three runs because a node's log lacked its last line. `cluster down` of 20 processes on two CPUs also took almost exactly 1 or 2 s.
+The log's flush waits on a rendezvous channel, whose sender spins and yields until the log's thread has taken the message. A real-time thread yields to no normal one,
+so the exiting nodes presumably held both CPUs until Linux gave starved threads their share, and the flushes of the others timed out after 1 s.
+A node now leaves the real-time policy when its loop ends. In 24 runs each on a Zen 4, `cluster down` took 988 to 2,039 ms before and 54 to 169 ms after.
+`thread_has_its_normal_policy_once_its_node_has_ended` tests that, where the priority is permitted.
+
+**Open:** the standard channels also spin briefly on a preempted sender. No such stall of a running node has been observed.

@@ -52,7 +52,10 @@ pub use {
     clock::read_clock,
     driver_state::{DriverCounters, PartitionSwitch},
     page_cache::read_page_cache,
-    priority::{lower_thread_priority, pin_thread_to_next_cpu, raise_thread_priority, shorten_time_slice},
+    priority::{
+        lower_thread_priority, pin_thread_to_next_cpu, raise_thread_priority, restore_thread_priority,
+        shorten_time_slice,
+    },
     socket_driver::{DriverWaker, SocketDriver, Wakeup, create_network_poller, find_local_address},
     stream::{ClientStream, HttpProxy},
 };

@@ -32,6 +32,16 @@ pub fn raise_thread_priority() -> bool {
     false
 }
 
+/// Undoes a successful [`raise_thread_priority`]. The thread keeps its nice value.
+pub fn restore_thread_priority() {
+    #[cfg(target_os = "linux")]
+    #[allow(unsafe_code, reason = "the safe wrapper also changes the nice value")]
+    // SAFETY: zero is valid for every field, and the call only reads the parameters.
+    unsafe {
+        libc::pthread_setschedparam(libc::pthread_self(), libc::SCHED_OTHER, &std::mem::zeroed());
+    }
+}
+
 /// Asks for the shortest time slice, with which a waking thread preempts normal threads from Linux 6.12 on.
 ///
 /// It needs no privilege, and gives the thread no more CPU time (journal/send-times.md).

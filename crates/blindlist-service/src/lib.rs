@@ -25,6 +25,7 @@ use anyhow::{Context, Result, bail};
 use blindlist_api::ProcessName;
 use blindlist_runtime::{
     Driver, DriverCounters, Node, PartitionSwitch, SocketIndex, abort_on_panic, count_cpus, raise_thread_priority,
+    restore_thread_priority,
 };
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::runtime::Handle;
@@ -129,11 +130,21 @@ impl Service {
     }
 
     /// Runs `node` on this thread until a signal stops it. `between_steps` must be quick and independent of demand.
-    pub fn run_node<N: Node>(mut self, node: &mut N, mut between_steps: impl FnMut(&mut N)) -> Result<()> {
+    pub fn run_node<N: Node>(mut self, node: &mut N, between_steps: impl FnMut(&mut N)) -> Result<()> {
         // Last, because threads that this one starts would inherit the priority.
-        if !raise_thread_priority() {
+        let is_real_time = raise_thread_priority();
+        if !is_real_time {
             tracing::info!("real-time scheduling is not permitted; sends may be late while all CPUs are busy");
         }
+        let result = self.run_steps(node, between_steps);
+        // The flush of the log spins until the log's thread has run, which a real-time thread prevents on its CPU.
+        if is_real_time {
+            restore_thread_priority();
+        }
+        result.inspect(|()| tracing::info!("{} stopped", self.name))
+    }
+
+    fn run_steps<N: Node>(&mut self, node: &mut N, mut between_steps: impl FnMut(&mut N)) -> Result<()> {
         while !self.stop_flag.load(Ordering::Relaxed) {
             self.driver.run_once(node).context("the socket driver failed")?;
             if let Some(reason) = node.get_exit_reason() {
@@ -141,7 +152,6 @@ impl Service {
             }
             between_steps(node);
         }
-        tracing::info!("{} stopped", self.name);
         Ok(())
     }
 
@@ -211,7 +221,34 @@ fn install_subscriber(writer: impl for<'a> MakeWriter<'a> + Send + Sync + 'stati
 mod tests {
     use std::os::unix::process::ExitStatusExt;
 
+    use blindlist_runtime::{ExitReason, Now, Time, Transmit};
+
     use super::*;
+
+    #[test]
+    fn thread_has_its_normal_policy_once_its_node_has_ended() {
+        struct ExitingNode;
+        impl Node for ExitingNode {
+            fn handle_datagram(&mut self, _: Now, _: SocketIndex, _: SocketAddr, _: &mut [u8]) {}
+            fn handle_timeout(&mut self, _: Now, _: &mut dyn Transmit) {}
+            fn get_next_deadline(&self) -> Time {
+                Time(0)
+            }
+            fn get_exit_reason(&self) -> Option<ExitReason> {
+                Some(ExitReason::Permanent("planted".into()))
+            }
+        }
+        let service = Service {
+            name: ProcessName::Agent,
+            driver: Driver::bind(&[(Ipv4Addr::LOCALHOST, 0).into()]).unwrap(),
+            runtime: start_runtime().unwrap(),
+            stop_flag: Arc::default(),
+        };
+        assert_eq!(service.run_node(&mut ExitingNode, |_| ()).unwrap_err().to_string(), "planted");
+        // proc_pid_stat(5) numbers the fields after the name from 3. Field 40 is the real-time priority.
+        let stat = std::fs::read_to_string("/proc/thread-self/stat").unwrap();
+        assert_eq!(stat.rsplit_once(')').unwrap().1.split_whitespace().nth(40 - 3), Some("0"));
+    }
 
     #[test]
     fn panic_of_a_service_thread_aborts_the_process() {

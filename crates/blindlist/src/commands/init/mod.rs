@@ -19,6 +19,7 @@ use blindlist_runtime::read_clock;
 use blindlist_table::MAX_RECORDS;
 use clap::value_parser;
 
+#[cfg(feature = "tools")]
 pub use self::pushed_seed::describe_restore;
 use super::selection::NodeSelection;
 use super::spec::SpecArguments;
