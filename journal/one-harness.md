@@ -94,3 +94,42 @@ The first run's counters are lost, so for it this is inferred. The scenario keep
 On 32 vCPUs a clean clone took 21 minutes, against the model's 19 and the target of 15. `checks/portability` ran alone for the last 2.5 minutes, because its build is background work and ended after 1,015 s.
 One of 493 jobs failed: the cleanup of an extension test opened a page before the extension had seen that its connection was closed. It now waits for that, with the same assertions.
 An earlier run found that the simulator's new attack `ListFalseProfiles` had no alert scenario. The first one passed for a wrong reason, since the faulty node exited on the unknown name. With the name, no alert fires, as expected.
+
+## After a run of 25 minutes
+
+On a Zen 4 with empty caches a run took 1,504 s, and `checks/portability` ran alone for the last 230 s. The figures below are from single runs on that CPU, at load averages of 50 to 400.
+**No whole run was timed with these changes, and 15 minutes are not reached.** The model gives 1,100 s, with guesses for `tests/workspace` and the simulator's tests.
+
+| Change | Before | After |
+|---|---|---|
+| `checks/portability`, with [reused reader threads](prefilter-reads.md) | 337 s | 48 s |
+| Four releases, with [`light-build.toml`](../.ci/light-build.toml): one codegen unit, and no optimization of 14 packages | 1,717 CPU s | 984 |
+| The package and `cargo install`, with the same | About 1,500 CPU s | 814 |
+| A whole run builds no line tables. Measured on `blindlist-server` | 95 CPU s | 78 |
+| Background jobs reserve one pair after another. Spread out, they left `tests/workspace` no eight CPUs, while it kept other jobs off those that it waited for | 1,182 s, modelled | 1,120 |
+| The simulator's tests wait for the builds that other jobs need, which then end after 630 instead of 830 s | 1,120 s, modelled | 1,102 |
+
+The releases also wait for each other in the queue, where they hold no reservation. The upgrade scenarios use no more CPU time with the lighter builds.
+
+| `blindlist-server` without line tables | CPU seconds | Verdict |
+|---|---|---|
+| Opt-level 2, 1 and 0 | 78, 71 and 15 | Only level 0 saves much |
+| One codegen unit, at levels 2 and 1 | 68 and 56 | Not for the workspace, whose last executable would take 100 s on one CPU while every test waits |
+| `lto = "off"`, at levels 2 and 1 | 58 and 55 | Not used: it ends inlining between codegen units, and the tests use more CPU time than the build |
+
+Wrong guesses: that the dependencies dominate a build (370 of 1,950 CPU seconds, without C code), and that the simulator has a hot spot (the largest, the scan, takes 15%).
+An override for `"*"` also optimizes the procedural macros, and cost more than it saved. The reservations, above all the exclusive ones, limit the run and the compilers do not,
+so 15 minutes need less isolation of the tests that assert timing. Giving those 16 or 18 CPUs was slower in the model.
+
+### Races
+
+Repeated runs under that load found [one, in the product](runtime-driver.md#real-time-priority-at-the-exit). These changes come from reading, and no assertion or limit has changed.
+
+| Scenarios | Before | Now they wait until |
+|---|---|---|
+| `short_stall_warns_of_unlisted_urls`, `slow_disk_refuses_concurrent_checks`, `stalled_disk_hangs_checks`, `stalled_read_blocks_shutdown`, `stalled_read_hangs_checks`, `stalled_write_stays_protected` | 1 or 2 s | strace traces every thread |
+| `popular_site_line_is_ignored`, `reload_ignores_popular_sites`, `reload_ignores_node_file` | 2 or 3 s | The node has logged the result of its reload, or is ready after its restart |
+| `brief_failure_discards_begun_snapshot`, `clock_step_removes_prefilter_deltas`, `frozen_mirror_hides_updates`, `frozen_mirror_restarts_catch_up`, `previous_connection_stores_older_prefilter`, `two_frozen_mirrors_count_as_current` | 1 s | The publisher reports that it has written the version's prefilter files |
+| `damaged_snapshot_hides_newer_one`, `lagging_mirror_exhausts_budget`, `new_links_abandon_prefilter_version`, `repair_in_outage_installs_older_prefilter`, `repair_installs_older_prefilter`, `small_damaged_delta_exhausts_budget` | They copied those files once the cluster was ready or an agent had the version, neither of which implies them | The same |
+
+The alert scenario `ListFalseProfiles` proves nothing about its attack, since the testbed signs no link profiles. Its comment now says so, and the simulator's seeds cover the attack.

@@ -280,7 +280,7 @@ SCENARIOS = {
     "RevokedKey-reloaded": Scenario(partial(change_keys, [REVOCATION], [STORE, WORKER]), Alert("KeyInvalid", WORKER)),
     "ExpiredKey": Scenario(partial(shorten_delegation, 10), Alert("KeyInvalid", WORKER)),
     "ExpiringKey": Scenario(partial(shorten_delegation, 20 * 86400), Alert("DelegationExpiring")),
-    # A client ignores listed link profiles that the publisher has not signed.
+    # This only shows that the faulty node starts: the testbed signs no link profiles, so it has no listing to alter.
     "ListFalseProfiles": Scenario(partial(start_attack, "ListFalseProfiles"), None, 12, "b-", replace_frontends),
     "MirrorDown": Scenario(remove_mirror, Alert("DownloadFailed", "agent"), 20, prepare=use_mirror),
 } | {

@@ -129,6 +129,9 @@ def configure_jobs(jobs: list[Job]) -> list[Job]:
             job.cpu_class, job.cpu_count = CpuClass.EXCLUSIVE, cpu_counts[-1]
         if job.cpu_class is CpuClass.BACKGROUND:
             job.reserved_share = BACKGROUND_RESERVED_SHARE
+        if matches_any(job.name, ["tests/simulator"]):
+            # No job waits for these, and they use any number of CPUs, so they leave the idle time to the builds first.
+            job.predecessors = ["prepare", "release"]
         if job.name in durations:
             apply_duration(job, durations[job.name])
     return jobs
@@ -137,6 +140,9 @@ def configure_jobs(jobs: list[Job]) -> list[Job]:
 def list_jobs(is_control: bool) -> list[Job]:
     """Returns the jobs that are known before the build."""
     jobs = [*list_cargo_jobs(), *list_check_jobs(), *list_scenario_jobs(is_control)]
-    for name in sorted({name for job in jobs for name in job.dependencies if name.startswith("release/")}):
-        jobs.append(Job(name, [".ci/build-release", name.removeprefix("release/")], CpuClass.BACKGROUND))
+    release_names = sorted({name for job in jobs for name in job.dependencies if name.startswith("release/")})
+    for index, name in enumerate(release_names):
+        # The releases share a target directory, so each would hold its reservation while it waits for the lock.
+        command = [".ci/build-release", name.removeprefix("release/")]
+        jobs.append(Job(name, command, CpuClass.BACKGROUND, predecessors=release_names[:index]))
     return configure_jobs(jobs)

@@ -30,6 +30,8 @@ class Job:
     command: list[str]
     cpu_class: CpuClass
     dependencies: list[str] = field(default_factory=list)
+    # Patterns of the jobs that go first if they are ready or running. Unlike dependencies, they need not be selected or pass.
+    predecessors: list[str] = field(default_factory=list)
     cpu_count: int = 2
     # The share of its CPUs that the job reserves.
     reserved_share: float = 1.0

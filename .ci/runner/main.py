@@ -94,6 +94,8 @@ def main() -> int:
     if not patterns and not options.no_build:
         # A whole run compiles everything once, so incremental state would only cost time, and make the tests slower.
         os.environ.setdefault("CARGO_INCREMENTAL", "0")
+        # A panic names its line without them, and the line tables take a sixth of the compiler's time.
+        os.environ.setdefault("CARGO_PROFILE_DEV_DEBUG", "0")
     patterns = patterns or ["*"]
     selects_tests = any(matches_any("tests", [pattern.split("/")[0]]) for pattern in patterns)
     is_isolated = can_isolate()

@@ -2,7 +2,7 @@
 
 from collections.abc import Iterator
 
-from job import CpuClass, Job
+from job import CpuClass, Job, matches_any
 
 # The share of the CPUs that BACKGROUND jobs never use, and SHARED jobs only while no EXCLUSIVE job waits.
 EXCLUSIVE_CPU_SHARE = 7 / 16
@@ -22,7 +22,10 @@ class Scheduler:
         is_exclusive_job_ready = any(job.cpu_class is CpuClass.EXCLUSIVE for job in ready_jobs)
         # The first job of each class that does not fit keeps later jobs off its CPUs, so that it cannot starve.
         draining_cpus: dict[CpuClass, list[int]] = {}
+        active_names = {job.name for job in [*ready_jobs, *self.reservations]}
         for job in sorted(ready_jobs, key=lambda job: -job.estimated_seconds):
+            if job.predecessors and any(matches_any(name, job.predecessors) for name in active_names):
+                continue
             if job.cpu_class is CpuClass.SETUP:
                 self.reservations[job] = []
                 yield job, self.get_affinity(job)
@@ -36,7 +39,7 @@ class Scheduler:
                 candidates = (self.shared_cpus if is_confined else self.all_cpus)[::-1]
             excluded_cpus = {cpu for cpus in draining_cpus.values() for cpu in cpus}
             candidates = [cpu for cpu in candidates if cpu not in excluded_cpus]
-            cpus = sorted(candidates, key=self.reserved_shares.__getitem__)[:cpu_count]
+            cpus = self.sort_candidates(job, candidates)[:cpu_count]
             if len(cpus) < cpu_count:
                 continue
             if all(self.reserved_shares[cpu] + job.reserved_share <= 1 for cpu in cpus):
@@ -46,6 +49,15 @@ class Scheduler:
                 yield job, self.get_affinity(job)
             else:
                 draining_cpus.setdefault(job.cpu_class, cpus)
+
+    def sort_candidates(self, job: Job, cpus: list[int]) -> list[int]:
+        """Puts the least reserved CPUs first, except that BACKGROUND jobs fill one pair after another.
+
+        Their reservations last for minutes. Spread out, they would leave no CPUs for a wide job with a high load.
+        """
+        if job.cpu_class is CpuClass.BACKGROUND:
+            return sorted(cpus, key=lambda cpu: max(1, self.reserved_shares[cpu] + job.reserved_share))
+        return sorted(cpus, key=self.reserved_shares.__getitem__)
 
     def release_cpus(self, job: Job) -> None:
         for cpu in self.reservations.pop(job):
