@@ -39,6 +39,10 @@ the download reach the check. Chunks therefore carry a checksum prefix, and conf
 start the rotation of sources. With one liar, one ignorant source and one honest source at 5% loss, 25 lanes of data took
 53 to 240 ticks over five kinds of lie.
 
+Turns first doubled with every rotation, also with one that only had failed checks. After 43 s of corrupt slices from all its stores, a worker had turns of 2^26 requests. The source of that turn came back with other contents, which
+the turn ignores, and the worker stayed without its table. Now only a rotation in which a turn has expired doubles them, so their length is bounded by the time that has passed. Doubling only when the *last* turn expires would let
+a liar in that position keep a slow, honest source from ever getting enough time.
+
 ## Known cost
 
 Storing a chunk takes 0.7-1.0 µs for a 200 MB object and 2.9 µs for 4.5 GB (one run), presumably first-touch page faults on the

@@ -27,7 +27,7 @@ const MAX_OVERDUE_RANGES: usize = 4096;
 const OVERDUE_CHECKS_PER_REQUEST: usize = 256;
 /// A source keeps its turn while it delivers at least one in this many requested bytes.
 const CREDIT_PER_BYTE: i64 = 8;
-/// Requests in which the first exclusive source must start to deliver. It doubles with each rotation.
+/// Requests in which the first exclusive source must start to deliver. It doubles with each rotation in which a turn expires.
 const INITIAL_TURN_REQUESTS: i64 = 4;
 /// Unused credit is capped at this many initial turns.
 const MAX_CREDIT_TURNS: i64 = 64;
@@ -79,6 +79,8 @@ pub struct Download {
     /// Grows with progress. Falls with conflicting chunks in shared mode and with requests in exclusive mode.
     credit: i64,
     turn_requests: i64,
+    /// Whether a turn of the current rotation has run out of credit.
+    has_expired_turn: bool,
     /// The largest `lane_bytes` so far, which is the unit of credit.
     lane_bytes: i64,
 }
@@ -101,6 +103,7 @@ impl Download {
             mode: Mode::Shared,
             credit: 0,
             turn_requests: INITIAL_TURN_REQUESTS,
+            has_expired_turn: false,
             lane_bytes: 0,
         }
     }
@@ -129,6 +132,7 @@ impl Download {
             // Every call spends credit, so the turn also ends if the caller no longer offers the chosen source.
             self.credit -= (budget / self.requested.len() as u64).max(1) as i64;
             if self.credit < 0 {
+                self.has_expired_turn = true;
                 self.start_turn(self.get_next_source(source));
             }
         }
@@ -206,8 +210,11 @@ impl Download {
     }
 
     fn start_turn(&mut self, source: usize) {
-        // The round trip in ticks is unknown, so each rotation waits twice as long as the last.
-        if matches!(self.mode, Mode::Exclusive { source: previous, .. } if source <= previous) {
+        // The round trip in ticks is unknown, so the next rotation waits twice as long. Failed checks alone take little
+        // time, and would soon make a turn endless.
+        if matches!(self.mode, Mode::Exclusive { source: previous, .. } if source <= previous)
+            && std::mem::take(&mut self.has_expired_turn)
+        {
             self.turn_requests = self.turn_requests.saturating_mul(2);
         }
         self.mode = Mode::Exclusive { source, has_delivered: false };

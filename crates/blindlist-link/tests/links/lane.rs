@@ -173,6 +173,25 @@ fn one_lying_source_cannot_block_download() {
 }
 
 #[test]
+fn source_that_changes_its_contents_after_many_failed_checks_keeps_no_long_turn() {
+    let (object, false_object) = (create_object(1, 20_000), create_object(2, 20_000));
+    let mut sources = [0, 1, 2].map(|seed| Source::new(seed, Some(&false_object), Faults::default()));
+    let (mut downloads, mut restart_count) = ([Download::new(NAME, MAX_SIZE)], 0);
+    let mut turns = (0..).flat_map(|tick| (0..3).map(move |index| (tick, index)));
+    while restart_count < 60 || downloads[0].get_missing_size() == 0 {
+        if downloads[0].take_complete().is_some() {
+            restart_count += 1;
+            downloads[0].restart();
+        }
+        let (tick, index) = turns.next().unwrap();
+        sources[index].run_tick(tick, index, &mut downloads, 4_000);
+    }
+    sources.iter_mut().for_each(|source| source.object = Some(object.clone()));
+    turns.take(3 * 40).for_each(|(tick, index)| sources[index].run_tick(tick, index, &mut downloads, 4_000));
+    assert_eq!(downloads[0].take_complete().expect("40 ticks suffice").verify().unwrap(), object.get_bytes());
+}
+
+#[test]
 fn concurrent_downloads_share_one_lane() {
     let object = create_object(1, 40_000);
     let mut source = Source::new(1, Some(&object), Faults::default());
