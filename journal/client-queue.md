@@ -49,7 +49,7 @@ four to six slots at every offset, and all accepted ones are answered. So are tw
 every four. Each restart therefore counts the slots until the extended deadline, and refuses the check with `queue_full` as soon as they cannot suffice. So without a failed slot, an accepted check never times out before its decision.
 A detail has no reserved slots, and can still time out after the decision.
 
-**Cost.** A result can take twice `check_timeout`, also when the program has set that.
+**Cost.** A result can take twice the default `check_timeout`. A program that sets the timeout may rely on it, so its checks get no extension, and only the early `queue_full`.
 
 | Test | Change |
 |---|---|

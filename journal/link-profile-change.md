@@ -30,7 +30,8 @@ and then drew a phase. That skips over half a slot in each move, and with four g
 | The first slot when it is due, and the second at a random phase | After a longer tick, the first slots arrive faster than the new group's batches allow |
 | **Join as soon as the slot is answered** | Built. A join takes about 2 s, and the client had 27 s of idle time. It keeps its phase if the tick stays, and draws one as before if it changes |
 
-The time of the join follows from the responses alone, which are the same for real slots and dummies. In a change of the tick, a client's first slot is on average a third of a tick early, and at most a response and a join late.
+The time of the join follows from the responses alone, which are the same for real slots and dummies. A first version decided at each exchange with the queue, which a review showed to leak:
+a held lock repeats the exchange, which could then find a withheld slot expired. In a change of the tick, a client's first slot is on average a third of a tick early, and at most a response and a join late.
 
 | Slots on time, as a share of the due ones | Before | After |
 |---|---|---|

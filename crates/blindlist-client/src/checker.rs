@@ -63,6 +63,7 @@ impl Checker {
         };
         let mut check = Check::new(check_id, caller, target, now.time + shared.get_timeout(), events.clone());
         (check.mode, check.input_refusal, check.start_time) = (mode, refusal, now.time);
+        check.is_extensible = shared.fixed_timeout.is_none();
         shared.start_check(now, check);
     }
 
@@ -138,7 +139,7 @@ impl Checker {
         expiry.map_or(Duration::ZERO, |expiry| expiry - now.time)
     }
 
-    /// Returns how long a check may take before it is refused, or half of that if new versions restart it.
+    /// Returns how long a check may take before it is refused. New versions can double the default for a check.
     pub fn get_check_timeout(&self) -> Duration {
         self.get_shared().get_timeout()
     }

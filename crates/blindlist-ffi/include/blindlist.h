@@ -186,7 +186,7 @@ typedef struct {
   // The length of `filter_sources`.
   size_t filter_source_count;
   // A check is refused this long after its submission. The queue holds what the slots carry in half of it.
-  // A check that new versions have delayed has twice that time.
+  // A check that new versions have delayed has twice the default, but never more than a value that is set.
   uint32_t check_timeout_ms;
   // Fetches the URLs of `filter_sources` in place of the built-in HTTP client. It is copied.
   const BlindlistFetcher *fetcher;

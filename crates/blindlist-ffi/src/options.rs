@@ -23,7 +23,7 @@ pub struct BlindlistOptions {
     /// The length of `filter_sources`.
     pub filter_source_count: usize,
     /// A check is refused this long after its submission. The queue holds what the slots carry in half of it.
-    /// A check that new versions have delayed has twice that time.
+    /// A check that new versions have delayed has twice the default, but never more than a value that is set.
     pub check_timeout_ms: u32,
     /// Fetches the URLs of `filter_sources` in place of the built-in HTTP client. It is copied.
     pub fetcher: *const BlindlistFetcher,

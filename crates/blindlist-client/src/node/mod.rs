@@ -278,6 +278,7 @@ impl Node for ClientNode {
         }
         self.apply_key_statements(now);
         self.accept_download(now);
+        self.leave_drained_group(now.time);
     }
 
     fn handle_timeout(&mut self, now: Now, output: &mut dyn Transmit) {
@@ -300,9 +301,6 @@ impl Node for ClientNode {
                     self.accept_download(now);
                     self.update_version(now.time);
                 }
-                // Before the exchange, whose duration depends on the checks.
-                self.expire_slots(now.time);
-                self.leave_drained_group(now.time);
                 if self.exchange_with_queue(now.time, 0).is_none() {
                     self.exchange_time = now.time + LOCK_RETRY_INTERVAL;
                 }

@@ -12,6 +12,7 @@ use blindlist_protocol::{LinkProfile, ProfileListing};
 use blindlist_runtime::Time;
 
 use super::admission::{JoinReason, Mode};
+use super::tick::TickState;
 use super::{ClientNode, draw_first_sequence};
 use crate::operator_link::OperatorLink;
 
@@ -58,14 +59,18 @@ impl ClientNode {
     /// Joins other groups as soon as the slots of a drained one are answered, so that the next tick has its slots.
     ///
     /// Without any such groups the client waits for that tick, by which its own has most likely restarted.
+    /// Only a datagram may cause this call, since the times of the exchanges with the queue depend on its lock.
     pub(super) fn leave_drained_group(&mut self, now: Time) {
-        let is_idle = (self.mode, self.profile_state) == (Mode::Querying, ProfileState::Settled)
+        let may_move = (self.mode, self.profile_state) == (Mode::Querying, ProfileState::Settled)
+            && matches!(self.step, TickState::Idle)
             && self.link_profile().has_long_tick()
-            && !self.slots.has_requests();
-        if is_idle
             && self.is_group_drained()
-            && self.profiles.as_ref().is_some_and(|profiles| profiles.has_common_profile(&self.links))
-        {
+            && self.profiles.as_ref().is_some_and(|profiles| profiles.has_common_profile(&self.links));
+        if !may_move {
+            return;
+        }
+        self.expire_slots(now);
+        if !self.slots.has_requests() {
             let (due, interval) = (self.schedule.get_next_deadline(), self.schedule.get_interval());
             self.update_profile(now, JoinReason::Drain { due, interval });
         }

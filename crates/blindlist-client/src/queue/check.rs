@@ -63,6 +63,8 @@ pub(crate) struct Check {
     pub start_time: Time,
     /// The time for which its lookups are admitted and scheduled.
     pub deadline: Time,
+    /// False if the program has set the timeout, and may rely on it.
+    pub is_extensible: bool,
     /// Whether a new version has made it miss `deadline`, so that it has its timeout once more.
     pub(super) is_extended: bool,
     /// The position in the order of submission, from when the queue has accepted the check.
@@ -114,6 +116,7 @@ impl Check {
             url,
             start_time: Time(0),
             deadline,
+            is_extensible: true,
             is_extended: false,
             serial: None,
             attempt: 0,
@@ -141,7 +144,7 @@ impl Check {
     }
 
     pub(super) fn get_extended_deadline(&self) -> Time {
-        self.deadline + (self.deadline - self.start_time)
+        self.deadline + (self.deadline - self.start_time) * self.is_extensible.into()
     }
 
     /// Returns whether the links, which now name `version`, have changed it since the admission, and no slot has failed.

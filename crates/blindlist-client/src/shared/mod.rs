@@ -25,7 +25,7 @@ use crate::{
 pub(crate) struct ClientState {
     pub trust: Arc<Trust>,
     /// See [`ClientOptions::check_timeout`].
-    fixed_timeout: Option<Duration>,
+    pub fixed_timeout: Option<Duration>,
     /// The timeout of a new check.
     timeout_ns: AtomicU64,
     pub has_links: bool,

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use blindlist_client::CheckResult;
+use blindlist_client::{CheckResult, ProtectionCause};
 use blindlist_protocol::Operator;
 use blindlist_runtime::Time;
 
@@ -175,12 +175,16 @@ impl Simulation {
                 return Ok(());
             }
         };
-        // The client's clock may run faster than the simulation's.
+        // An outage expires every check at once. The client's clock may run faster than the simulation's.
+        let has_outage = matches!(
+            self.cluster.get_client_status(check.client).and_then(|status| status.protection.get_cause()),
+            Some(ProtectionCause::OperatorUnreachable | ProtectionCause::ServiceFull | ProtectionCause::NoFreshVersion)
+        );
         let is_expired = (self.cluster.get_client(check.client))
             .is_none_or(|client| time - check.submit_time >= client.checker.get_check_timeout().mul_f64(0.98));
         self.require_promise(
             Promise::ExactAnswers,
-            checkers::check_answer(&self.ledger, check, version, matches, is_expired),
+            checkers::check_answer(&self.ledger, check, version, matches, is_expired || has_outage),
         )?;
         self.check_freshness(version, time)?;
         let order = self.version_order.check_version(check, version);

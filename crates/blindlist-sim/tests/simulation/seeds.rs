@@ -176,3 +176,9 @@ fn prefilter_ahead_of_the_slots_is_not_overruled_by_their_cache() {
 fn check_that_new_versions_restart_does_not_time_out() {
     run_seed(40_400_341).unwrap();
 }
+
+/// An operator falls silent while a check has its most specific record, and lacks only the details of the others.
+#[test]
+fn outage_ends_a_check_with_its_whole_records() {
+    run_seed(60_001_064).unwrap();
+}

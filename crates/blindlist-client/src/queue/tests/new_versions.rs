@@ -94,10 +94,14 @@ fn check_with_more_lookups_than_any_version_has_slots_is_refused_at_the_version_
 }
 
 #[test]
-fn only_a_restarted_check_without_a_failed_slot_has_its_timeout_twice() {
-    for (version, failure, timeout_count) in [(1, None, 1), (2, None, 2), (2, Some(Refusal::NoResponse), 1)] {
+fn only_a_restarted_check_without_a_failed_slot_has_its_default_timeout_twice() {
+    for (version, failure, is_extensible, timeout_count) in
+        [(1, None, true, 1), (2, None, true, 2), (2, None, false, 1), (2, Some(Refusal::NoResponse), true, 1)]
+    {
         let mut fixture = create_fixture();
-        fixture.submit(0, 0, "a.test");
+        let mut check = fixture.create_check(0, 0, "a.test");
+        check.is_extensible = is_extensible;
+        fixture.plan_check(check);
         fixture.set_version(version);
         if let Some(reason) = failure {
             let lookup = fixture.take_lookups(1)[0];
