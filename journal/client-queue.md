@@ -56,6 +56,7 @@ A detail has no reserved slots, and can still time out after the decision.
 | The two `known_issue_843_*` | Regular tests in `queue/tests/new_versions.rs`, over 20 slots. The second expected an answer for five lookups in runs of four, and now expects the refusal at its exact slot |
 | `random_operations_give_each_check_one_result_...` | Expires the last checks after two timeouts |
 | The simulator's queue checker, and `AVA1 B5` of the recorded histories | Allow two timeouts for a check that has met a new version, and one otherwise. Their final waits are longer. The simulator's liveness checker is unchanged |
+| The simulator's answer checker | An outage expires every check, so it may then end with its most specific records too. Seed 60001064 showed that the checker lacked this case |
 | `AVA7` of the recorded histories | Stricter: a timeout under overload across a new version is no longer exempt |
 
 Without the extension, seven of the new unit tests and the seed fail.

@@ -90,6 +90,9 @@ A signal handler in `resize` would not have covered a kill or a person. The pric
 so that its clients keep theirs. Another session presented one for the client's lease, the client got a new lease, and the answers to its request came back for the old one. After a change of the profile
 the group's clients are others, so the ticket's key now includes the profile's serial.
 
+**Seed 60000653** sent a handshake reply beside the responses of an admitted client. The client had left a frontend and returned, and a request of its first session arrived 3 s late. The frontend took that session for the successor
+of the one in use, and closed the latter. It now compares the times of their handshakes, and closes the earlier one. Sequence numbers would not do, since a load generator restarts them under one route.
+
 **A profile of a stolen root** [lasted until the links restarted](review-repairs-0.3.0.md). After each new statement of the publisher, a client in a later profile now fetches the profiles again, and draws anew if they lack its values.
 Restarting the links would have been simpler, but every ordinary rotation would then make all clients join at once. The fetch yields to versions, so operators that still offer the retired root's file stop nothing.
 

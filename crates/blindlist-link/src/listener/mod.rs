@@ -200,10 +200,16 @@ impl Listener {
         }
     }
 
-    /// Returns the periodic session that the client of `session` has abandoned for it, which the owner must close.
-    pub fn find_predecessor(&self, session: SessionId) -> Option<SessionId> {
+    /// Returns the other, periodic session of the client of `session`. The owner must close one of the two.
+    pub fn find_periodic_session(&self, session: SessionId) -> Option<SessionId> {
         let endpoint = self.get_session(session).filter(|session| !session.is_periodic)?.get_endpoint();
         self.periodic_sessions.get(&endpoint).copied()
+    }
+
+    /// Returns whether the client of `session` has abandoned it for a periodic one. Its datagrams are then delayed ones.
+    pub fn is_abandoned(&self, session: SessionId) -> bool {
+        let get_start_time = |id| self.get_session(id).map(|session| session.start_time);
+        self.find_periodic_session(session).is_some_and(|other| get_start_time(other) > get_start_time(session))
     }
 
     /// Erases a session. A stale ID has no effect.

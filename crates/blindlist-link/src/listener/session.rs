@@ -30,6 +30,8 @@ pub(super) struct ListenerSession {
     pub connection_id: u32,
     /// Identifies the hello that created the session.
     pub hello_digest: u64,
+    /// When its first handshake was answered.
+    pub start_time: Time,
     pub receive_time: Time,
     /// Whether the session is in the listener's `periodic_sessions`, which saves a lookup for each request.
     pub is_periodic: bool,
@@ -52,6 +54,7 @@ impl ListenerSession {
             address,
             connection_id,
             hello_digest,
+            start_time: receive_time,
             receive_time,
             is_periodic: false,
             is_suspended: false,

@@ -163,6 +163,11 @@ impl Frontend {
         let Some((id, frames)) = self.listener.handle_datagram(now, source, datagram) else { return };
         let get_address = || ClientAddress::new(source.ip(), self.listener.get_address_group(source.ip()));
         self.clients.touch_session(now.time, id, get_address);
+        if self.listener.is_abandoned(id) {
+            // Its request would end the session that the client uses.
+            self.clients.remove_session(id.index);
+            return self.listener.close_session(id);
+        }
         for (frame_index, (kind, body)) in frames.enumerate() {
             // A header has as few as 6 bytes and can move a lease, so a datagram full of them would be costly.
             let is_misplaced = kind == RequestHeader::KIND && frame_index > 0;
@@ -198,7 +203,7 @@ impl Frontend {
 
     fn handle_request_header(&mut self, now: Now, id: SessionId, header: &RequestHeader) {
         // A client may return without its ticket. Its old session ends here, so that the link never has two responses.
-        if let Some(predecessor) = self.listener.find_predecessor(id) {
+        if let Some(predecessor) = self.listener.find_periodic_session(id) {
             self.clients.replace_session(predecessor.index, id.index);
             self.listener.close_session(predecessor);
         }

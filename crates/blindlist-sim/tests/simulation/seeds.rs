@@ -182,3 +182,9 @@ fn check_that_new_versions_restart_does_not_time_out() {
 fn outage_ends_a_check_with_its_whole_records() {
     run_seed(60_001_064).unwrap();
 }
+
+/// A client leaves a frontend and returns, and a request of its first session arrives after those of the second.
+#[test]
+fn delayed_request_of_an_abandoned_session_ends_no_later_one() {
+    run_seed(60_000_653).unwrap();
+}
