@@ -43,6 +43,7 @@ The real run had a Zen 4, build profile `dev`, 100,000 records, and the leader k
 `change_of_the_tick_leaves_no_due_slot_unsent` also bounds every gap of every client.
 
 **One group still skips slots.** Its last client hears of the drain after a tick and a deadline, and only then can the group restart, when the first clients' slots are already overdue. Clients without another group wait for their next tick as before.
+At a tick of 5 s, a response and a join fill the tick: a second checker had 97.2% of the due slots with two groups.
 
 ## What failed
 
