@@ -320,3 +320,4 @@ A bug file is listed under the decision that it concerns, or under the one that 
 - [Repairs after the review of profiles, mirrors and checkers](review-repairs-0.3.0.md)
 - [A review of the changes for the planned topology](review-of-scale-changes.md)
 - [Review of the tests that 0.3.0 deleted or changed](test-changes-0.3.0.md)
+- [Review of the release 0.3.0](review-of-the-release.md)
