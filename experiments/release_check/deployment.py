@@ -224,7 +224,8 @@ class Deployment:
 
     def watch_versions(self) -> None:
         """Records when a store of the correct operator first reports each version as saved."""
-        seen: set[int] = set()
+        # A store that refills also reports the versions that precede the model.
+        seen = set(range(min(self.saved_versions)))
         while not self.is_stopped:
             for version in {self.get_status(f"a-store-{index}").get("version") for index in range(3)} - seen - {None}:
                 log_event("seen", version=version)

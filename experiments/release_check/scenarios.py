@@ -306,7 +306,7 @@ class Faults:
             )
             roles = self.random.sample(ROLE_PATTERNS, len(ROLE_PATTERNS)) if has_kills else []
             for role_pattern in roles:
-                self.kill_random_node(role_pattern, self.random.uniform(0, 8))
+                self.kill_random_node(role_pattern, self.random.uniform(0, self.tick_seconds))
                 wait_until(lambda: not deployment.list_causes(), 30)
             change.join()
 
@@ -414,7 +414,12 @@ SCENARIOS: dict[str, tuple[Settings, list[Callable[[Faults], None]]]] = {
     "restore": (SHORT, [Faults.restore_backup]),
     "resize": (SHORT, [Faults.resize_with_kills]),
     "tick": (replace(SHORT, planned_clients=1300), [Faults.change_tick]),
-    "tick-kills": (replace(SHORT, planned_clients=1300), [lambda faults: faults.change_tick(has_kills=True)]),
+    "tick-kills": (
+        replace(
+            SHORT, tick_seconds=15, freshness_seconds=180, update_seconds=60, session_count=1500, planned_clients=3300
+        ),
+        [lambda faults: faults.change_tick(has_kills=True)],
+    ),
     "random": (replace(SHORT, update_seconds=8), [Faults.run_random_faults]),
     "bad-shares": (MALICIOUS, [Faults.attack_with_frontends]),
     "bad-listings": (MALICIOUS, [Faults.attack_with_listings]),
