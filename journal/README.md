@@ -317,6 +317,7 @@ A bug file is listed under the decision that it concerns, or under the one that 
 - [Independent check of imports and feeds](independent-check-feeds.md)
 - [An independent check of failover and link profiles](independent-check-failover.md)
 - [An independent check under load, at the 30 s tick](independent-check-load.md)
+- [An independent check of the release](independent-check-release.md)
 - [Repairs after the review of profiles, mirrors and checkers](review-repairs-0.3.0.md)
 - [A review of the changes for the planned topology](review-of-scale-changes.md)
 - [Review of the tests that 0.3.0 deleted or changed](test-changes-0.3.0.md)

@@ -1,0 +1,72 @@
+# An independent check of the release
+
+The checker wrote none of the code under test. [experiments/release_check](../experiments/release_check/README.md) repeats the check on any commit with one command, and imports no product code.
+It starts from what [the previous check](independent-check-load.md#not-checked) left out.
+
+## Promises
+
+They come from the brief, the threat model, the manual, and the requirements for failover and resizes.
+
+| Promise | How the record shows it |
+|---|---|
+| exact | Each answer and each verified decision equals the model of its version, which the stores' exports confirm. Every update changes two entries of one URL, and all four stripes of a 200-byte detail |
+| monotonic | No client returns to an older version, not even across a restore |
+| fresh | Neither an answer nor its `valid_ms` ends later than the bound after the first sign of a successor |
+| durable | All six stores export every version whole, with the confirmed changes, the allowlist and the leader's feed. The standbys hold an old copy of that feed |
+| results | Each check gets one result within the documented timeout |
+| client traffic | In the capture, each request of an agent is followed by the fourth next one after one tick, with the same size. No response is larger or more frequent. Phases with a documented join are exempt |
+| server traffic | Each link has one size, no surplus and no silence of a second while its sender runs. Phases that change machines or the link profile are exempt |
+| streams | With UDP blocked, lookups continue, and the TCP segments have one size and the requests' schedule |
+| activity hidden | A Kolmogorov-Smirnov test of the intervals between requests, for four busy against four idle agents |
+| lookups hidden | In the slots that operator b's frontends have decrypted, no key repeats, and no bit differs between busy and idle agents. No log has a checked URL |
+| on time | Each phase's share of the *due* slots: 99.9%, or as stated below |
+| service | In those phases no harmless link is refused. A new client starts without the leader, and a new entry is `suspected` without operator b |
+| versions | An update is saved within 30 s, in every phase that promises it |
+| fair | In overload every session is served, and the counts vary no more than by chance |
+| runbook, recovery, no crash | The manual's blocks succeed, all nodes become ready by themselves, and no process exits |
+
+`plant.py` plants 19 faults in a clean record, such as a mixed detail, a stale answer, a lost version, a missing or larger datagram, a marked key bit, and slots that were never sent. The verifier found all 19.
+
+## Method
+
+Each scenario is a deployment in profile `fleet` that the blocks of docs/operations.md create: three zones, three publishers, three machines and two groups per operator, four stripes, 15,000 records, and a loopback address per host.
+Most have a tick of 5 s, a freshness bound of 60 s, an update every 20 s, and 600 sessions on a plan for 700. The scenarios `real-*` have the 30 s tick, the bound of 10 minutes and 3,000 sessions.
+The lanes are narrower than planned, a power loss is `SIGKILL`, and the scan is the limit only in `overload`, whose workers a patch slows to 300 slots/s.
+
+| Scenario | Faults |
+|---|---|
+| `failover`, `real-failover` | The leader's zone dies, and a group. At 5 s also a paused leader, and a store that restarts beside a dead one |
+| `cuts` | The operators' link is cut during a version, disks stall, workers hear no store, and all frontends of b die |
+| `network` | A round trip of 70 ms, then 1% loss (99.8% required), a dead machine too (98%), 10% loss with reordering, and a round trip of 1.2 s |
+| `streams` | The agents' UDP is blocked, two machines die, and all frontends restart |
+| `machines` | The runbook adds two machines and a group, removes one, replaces one, and restarts all |
+| `overload` | 4,000 sessions lose one of two groups, and then the workers have three quarters of the needed speed (50% required) |
+| `disks`, `restore` | Old or empty disks of each party, and the death of all nodes. A rollback of every disk without a declaration, and then `init restore` |
+| `resize`, `tick`, `tick-kills`, `real-tick` | Six resizes with 18 kills at random times, and changes of the tick, one of them with six kills (99% required) |
+| `random` | Four minutes of overlapping kills, pauses, one-way cuts, stalls and disk losses |
+| `bad-shares`, `bad-listings`, `real-freeze` | b's frontends flip or replay shares, forge, renumber or freeze their listing, and corrupt manifests and prefilter updates |
+| `bad-workers`, `bad-stores` | One or all of b's workers corrupt answers. Its stores falsify reports, sign receipts for forged versions and corrupt every object, while nodes of all parties refill from empty disks |
+
+**What failed.** The kernel has no netem, so a relay on NFQUEUE delays the packets. As a thread of the script it stalled, and one run had 92% on time at 1% loss; it is now a process that reports its stalls.
+Eight deployments on four CPUs starved the clients for up to 60 s, since the nodes have real-time priority, and those runs were discarded. Workers that slept for each answer, at 25 slots/s, served 1.3% of the slots.
+One vector of keys for each stripe probably outlasts the deadline at that speed, so the scenario now has faster workers and more sessions.
+
+## Findings before the final commit
+
+These runs used 52e50f8b, a0423427 and a9b1065d, on four CPUs of a Zen 4 with a load average of 60 to 190. None had a wrong, stale or regressing answer, a lost version or a leak.
+In six of them a stall of the generator of 0.4 to 2 s cost more slots than a phase allows.
+
+| Severity | Finding | State |
+|---|---|---|
+| Medium | After 43 s of corrupt slices, a worker stayed `catching_up` for minutes although its stores were correct again, in two runs of two. Each invalid object had doubled the turn of the lane's next source, and one source then kept it | Fixed in eeb781d0 |
+| Low | One operator's false `lost_number` made `publish` state a rollback as a fact, and advise a restore | Fixed in bfcbaed8 |
+| Low | A change of the tick from 5 s to 6 s had **97.2%** of the due slots on time, and 98.2% with kills. A response and a join fill so short a tick. Without free leases in the other group it had 71% | A known issue. `tick` still requires 99%, and `tick-kills` now has a tick of 15 s |
+| Low | A publisher that starts on an empty, stalled disk sends nothing until the disk responds. It logs its start only then | Open. The verifier counts from that log line |
+
+`load` hid slots that were due but never sent, because `on_time_share` divides by the ended slots and `missed_slots` rounds each session's ticks down.
+Its summary now has `due_slots`, the sessions' time divided by their tick, and `due_on_time_share`. No limit uses them, since the sessions' phases move them in a short run. No existing test changed its assertions.
+
+## Not checked
+
+Real machines, lists above 15,000 records, a power loss that drops unsynced writes, key rotation, cells, erasure-coded profiles, and a malicious publisher or mirror.
+The timing test sees a change of the intervals' spread by a few milliseconds, but not a constant delay. The test of the keys sees a gross mistake, and is no cryptanalysis.
