@@ -40,7 +40,7 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--other-cpus", type=int, nargs="+", required=True)
     parser.add_argument("--capacity", type=float, help="in slots/s [default: measure it]")
     parser.add_argument("--first-percent", type=int, default=84, help="of the ramp, relative to `bench scan`")
-    parser.add_argument("--load", type=float, default=0.85, help="as a share of the capacity")
+    parser.add_argument("--load", type=float, default=0.85, help="as a share of the capacity; 0 measures only the capacity")
     parser.add_argument("--perf", help="write a profile of the updates to this file")
     return parser.parse_args()
 
@@ -203,6 +203,8 @@ class Experiment:
             name: round(sum(totals[key] - threads[name][key] for key in ("user", "kernel")))
             for name, totals in sorted(read_thread_times(self.roles_by_pid).items())
         }
+        workers = [node for name, node in self.nodes.items() if "worker" in name]
+        print("expired at the workers:", [fetch_status(node)["details"]["keys"]["expired"] for node in workers])
         print("CPU seconds:", {name: value for name, value in seconds.items() if value})
         return self.report_share("during the updates", before)
 
@@ -217,6 +219,9 @@ def main() -> None:
             experiment.start_cluster(1.35 * estimate)
             paths = [experiment.write_update(index) for index in range(UPDATE_COUNT)]
             capacity = options.capacity or experiment.measure_capacity(estimate)
+            print(f"capacity: {capacity:.0f} slots/s")
+            if not options.load:
+                return
             experiment.add_load(options.load * capacity)
             experiment.measure_share(f"{options.load:.0%} of {capacity:.0f} slots/s")
             pids = ",".join(map(str, experiment.roles_by_pid))

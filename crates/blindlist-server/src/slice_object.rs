@@ -43,9 +43,9 @@ pub(crate) fn compress_part(write: impl FnOnce(&mut dyn Write) -> io::Result<()>
     encoder.finish().expect("writing to a vector cannot fail")
 }
 
-/// Returns the contents of one of [`SliceObject::parts`], truncated to `max_size` bytes.
-pub fn decompress_part(part: &[u8], max_size: usize) -> io::Result<Vec<u8>> {
-    let mut bytes = Vec::new();
-    FrameDecoder::new(part).take(max_size as u64).read_to_end(&mut bytes)?;
-    Ok(bytes)
+/// Overwrites `bytes` with the contents of one of [`SliceObject::parts`], truncated to `max_size` bytes.
+pub fn decompress_part(part: &[u8], max_size: usize, bytes: &mut Vec<u8>) -> io::Result<()> {
+    bytes.clear();
+    FrameDecoder::new(part).take(max_size as u64).read_to_end(bytes)?;
+    Ok(())
 }

@@ -73,6 +73,7 @@ impl ServerSetup {
             backend: Backend::detect(),
             scanner: Scanner::new(1, || ()),
             table_executor: self.table_executor,
+            sleep: |_| (),
         };
         Worker::new(&self.config, self.secret, self.resources, options, self.now)
     }

@@ -53,6 +53,7 @@ impl Process {
                     backend: Backend::detect(),
                     scanner: Scanner::new(1, || ()),
                     table_executor: Arc::new(InlineExecutor),
+                    sleep: |_| (),
                 };
                 Self::Worker(Box::new(Worker::new(config, secret, resources, options, now).unwrap()))
             }

@@ -6,7 +6,8 @@ use std::sync::Arc;
 use blindlist_protocol::Manifest;
 use blindlist_runtime::{Executor, Task, Time};
 
-use super::table::{Difference, VersionSlices};
+use super::difference::Difference;
+use super::table::VersionSlices;
 use super::table_files::{LoadResult, StoredTable, TableFiles};
 use crate::disk_stall::{OperationCounts, STALL_TIMEOUT, StallTimer};
 

@@ -12,6 +12,7 @@ use super::file_writer::{FileContents, FileWriter};
 use super::table::{Table, VersionSlices};
 use super::table_files::compress_slice;
 use super::table_format::TableError;
+use super::throttle::Throttle;
 
 /// The workers of a cell spread their rebases over this time.
 const REBASE_INTERVAL: Duration = Duration::from_secs(10);
@@ -45,6 +46,7 @@ struct Save {
 
 pub(super) struct Maintenance {
     pub writer: FileWriter,
+    pub throttle: Arc<Throttle>,
     executor: Arc<dyn Executor>,
     /// The fraction of an interval after which this worker takes its turn.
     pub position: f64,
@@ -65,9 +67,10 @@ pub(super) struct Maintenance {
 }
 
 impl Maintenance {
-    pub fn new(writer: FileWriter, executor: Arc<dyn Executor>, position: f64, now: Time) -> Self {
+    pub fn new(writer: FileWriter, throttle: Throttle, executor: Arc<dyn Executor>, position: f64, now: Time) -> Self {
         Self {
             writer,
+            throttle: Arc::new(throttle),
             executor,
             position,
             task: None,
@@ -160,11 +163,11 @@ impl Maintenance {
 
     /// Drops the copy of every version other than `target`, and then creates that one's.
     fn spawn_copy(&self, held: &[Arc<VersionSlices>], target: Option<VersionId>) -> JobTask {
-        let versions = held.to_vec();
+        let (versions, throttle) = (held.to_vec(), Arc::clone(&self.throttle));
         Task::spawn(&*self.executor, move || {
             versions.iter().filter(|version| Some(version.id) != target).for_each(|version| version.drop_copy());
             for version in versions.iter().filter(|version| Some(version.id) == target && !version.has_copy()) {
-                match version.create_copy() {
+                match version.create_copy(&throttle) {
                     Ok(()) => tracing::info!(version = version.id.number, "copied the version"),
                     Err(error) => tracing::warn!("version {} is scanned with its overlay: {error}", version.id.number),
                 }
@@ -196,7 +199,12 @@ impl Maintenance {
     fn spawn_save(&mut self, Save { table, slice_index }: Save) -> JobTask {
         let is_last = slice_index + 1 == table.format.specs.len();
         self.save = (!is_last).then(|| Save { table: Arc::clone(&table), slice_index: slice_index + 1 });
+        let throttle = Arc::clone(&self.throttle);
         Task::spawn(&*self.executor, move || {
+            // Only a pool's worker queues keys, so only its backlog shows a lack of CPU time.
+            if table.format.has_whole_rows {
+                throttle.wait_for_scan();
+            }
             table.verify_coded_slice(slice_index).map_err(|error| Corruption { table: Arc::clone(&table), error })?;
             let create_contents =
                 |manifest| FileContents::Slice { manifest, slice_index, part: compress_slice(&table, slice_index) };
@@ -206,12 +214,12 @@ impl Maintenance {
 
     /// The files follow the rebases of their table by one patch file each. After a stall they need a new base.
     fn spawn_rebase(&self, version: &Arc<VersionSlices>) -> JobTask {
-        let version = Arc::clone(version);
+        let (version, throttle) = (Arc::clone(version), Arc::clone(&self.throttle));
         let stored =
             self.writer.stored.filter(|stored| self.writer.is_idle() && stored.version == version.table.get_base().id);
         Task::spawn(&*self.executor, move || {
             let table = Arc::clone(&version.table);
-            let difference = version.rebase_table().map_err(|error| Corruption { table, error })?;
+            let difference = version.rebase_table(&throttle).map_err(|error| Corruption { table, error })?;
             let target = stored.zip(version.table.get_base().manifest);
             Ok(target.map(|(stored, manifest)| FileContents::Patches { stored, manifest, difference }))
         })

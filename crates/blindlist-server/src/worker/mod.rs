@@ -3,6 +3,7 @@
 mod assignments;
 mod base_selection;
 mod batch;
+mod difference;
 mod evaluator;
 mod file_writer;
 mod held_versions;
@@ -16,6 +17,7 @@ mod slices;
 mod table;
 mod table_files;
 mod table_format;
+mod throttle;
 mod verification;
 
 use std::net::SocketAddr;
@@ -40,6 +42,7 @@ use self::file_writer::FileWriter;
 use self::slices::SliceSet;
 use self::table_files::TableFiles;
 use self::table_format::TableFormats;
+use self::throttle::Throttle;
 use crate::disk_stall::CountedDisk;
 use crate::keys::{KeyStatus, NodeKeys};
 use crate::operator_links::{OperatorLinks, Peer, list_batch_links};
@@ -53,8 +56,10 @@ pub struct WorkerOptions {
     pub backend: Backend,
     /// The scan threads.
     pub scanner: Scanner,
-    /// Runs the jobs that patch and verify the table in memory, which must wait for neither the scan nor the disk.
+    /// Runs the jobs that patch and verify the table in memory, which must not queue behind the scan or the disk.
     pub table_executor: Arc<dyn Executor>,
+    /// Suspends such a job while the scan needs its CPU. In a simulation it returns at once.
+    pub sleep: fn(Duration),
 }
 
 /// A worker's state for its operator. Real and dummy slots count alike, so nothing here depends on demand.
@@ -129,6 +134,7 @@ impl Worker {
             links: OperatorLinks::new(config, &secret, &trust, control_shape, resources.random, now)?,
             slices: SliceSet::new(
                 writer,
+                Throttle::new(settings.reply_timeout(), options.sleep),
                 Arc::clone(&options.table_executor),
                 &trust,
                 settings,
@@ -259,6 +265,7 @@ impl Node for Worker {
             self.evaluator.collect_answers(now.time);
             self.send_answers(now, output);
             self.evaluator.start_scan(now.time);
+            self.slices.maintenance.throttle.record_backlog(self.evaluator.load.estimate_backlog());
         }
         if self.links.control_schedule.poll_tick(now.time).is_some() {
             self.keys.begin_tick(now.time);

@@ -19,6 +19,7 @@ use super::maintenance::{Corruption, Maintenance, list_tables};
 use super::table::{Table, VersionLabel, VersionSlices};
 use super::table_files::LoadResult;
 use super::table_format::TableError;
+use super::throttle::Throttle;
 use crate::SliceObject;
 
 /// Bounds the size of a download. It is more versions than a store keeps patches for.
@@ -73,6 +74,7 @@ pub(super) struct SliceSet {
 impl SliceSet {
     pub fn new(
         mut writer: FileWriter,
+        throttle: Throttle,
         executor: Arc<dyn Executor>,
         trust: &Trust,
         settings: &OperatorSettings,
@@ -87,7 +89,7 @@ impl SliceSet {
             LoadResult { table, error: seed_error.or(error).or(owner_error) }
         });
         Self {
-            maintenance: Maintenance::new(writer, Arc::clone(&executor), position, now),
+            maintenance: Maintenance::new(writer, throttle, Arc::clone(&executor), position, now),
             held: HeldVersions::new(Arc::clone(&executor), settings.get_assignment()),
             executor,
             lane_bytes: settings.worker_lane_bytes,
@@ -259,12 +261,15 @@ impl SliceSet {
     fn start_build(&mut self, name: ObjectName, object: UnverifiedObject) {
         self.build_task = match name {
             ObjectName::SlicePatches { base, target } => self.held.find_version(base).cloned().map(|base| {
+                let throttle = Arc::clone(&self.maintenance.throttle);
                 Task::spawn(&*self.executor, move || {
-                    build_from_object(object, target, |object| base.derive_version(object).map(BuildResult::Version))
-                        .unwrap_or_else(|error| match base.table.verify_all_leaves() {
-                            Ok(()) => BuildResult::Invalid(name, error),
-                            Err(error) => BuildResult::Corrupt(Corruption { table: Arc::clone(&base.table), error }),
-                        })
+                    build_from_object(object, target, |object| {
+                        base.derive_version(object, &throttle).map(BuildResult::Version)
+                    })
+                    .unwrap_or_else(|error| match base.table.verify_all_leaves() {
+                        Ok(()) => BuildResult::Invalid(name, error),
+                        Err(error) => BuildResult::Corrupt(Corruption { table: Arc::clone(&base.table), error }),
+                    })
                 })
             }),
             ObjectName::Slice { version, index } => {

@@ -8,69 +8,15 @@ use std::sync::{Arc, Mutex, MutexGuard, RwLock, RwLockReadGuard, Weak};
 
 use blindlist_dpf::Prg;
 use blindlist_protocol::{Manifest, VersionId};
-use blindlist_scan::{Overlay, Scanner, Slice, SliceSpec};
+use blindlist_scan::{Overlay, Scanner, Slice};
 
+use super::difference::{Difference, PatchBuffers};
 use super::table_format::{TableError, TableFormat};
+use super::throttle::Throttle;
 use super::verification::{compute_checksums, verify_leaves, verify_patches};
-use crate::slice_object::{SliceObject, decompress_part};
+use crate::slice_object::SliceObject;
 
 const LOCK_MESSAGE: &str = "a panic in a job aborts the process";
-
-/// A difference is large if its compressed patches exceed the size of the slices divided by this,
-const LARGE_DIFFERENCE_DIVISOR: usize = 128;
-/// and this size.
-const MIN_LARGE_DIFFERENCE_SIZE: usize = 1 << 18;
-
-/// The compressed patches from one version to the next: one for each slice.
-type PatchStep = Arc<[Box<[u8]>]>;
-
-/// The difference between two versions of a table. Patches are XORs, so their order and direction do not matter.
-#[derive(Clone, Default)]
-pub(super) struct Difference(Vec<PatchStep>);
-
-impl Difference {
-    pub fn from_parts(parts: &[&[u8]], slice_count: usize) -> Result<Self, TableError> {
-        if !parts.len().is_multiple_of(slice_count) {
-            return Err(TableError::Malformed);
-        }
-        Ok(Self(parts.chunks(slice_count).map(|step| step.iter().map(|&part| part.into()).collect()).collect()))
-    }
-
-    pub fn list_parts(&self) -> Vec<&[u8]> {
-        self.0.iter().flat_map(|step| step.iter().map(|part| &part[..])).collect()
-    }
-
-    /// Returns whether its overlay slows a pool's scan.
-    fn is_large(&self, format: &TableFormat) -> bool {
-        let size: usize = self.0.iter().flat_map(|step| step.iter()).map(|part| part.len()).sum();
-        let table_size: usize = format.specs.iter().map(SliceSpec::encoded_size).sum();
-        format.has_whole_rows && size > MIN_LARGE_DIFFERENCE_SIZE.max(table_size / LARGE_DIFFERENCE_DIVISOR)
-    }
-
-    /// Returns the XOR of both differences, without the steps that cancel.
-    fn combine(&self, other: &Self) -> Self {
-        let mut steps = self.0.clone();
-        for step in &other.0 {
-            match steps.iter().position(|known| known == step) {
-                Some(index) => drop(steps.remove(index)),
-                None => steps.push(Arc::clone(step)),
-            }
-        }
-        Self(steps)
-    }
-
-    /// Passes the decompressed patches of the slice at `slice_index` to `consume`.
-    pub fn with_patches<T>(
-        &self,
-        format: &TableFormat,
-        slice_index: usize,
-        consume: impl FnOnce(&[&[u8]]) -> Result<T, TableError>,
-    ) -> Result<T, TableError> {
-        let max_size = format.specs[slice_index].max_patch_size();
-        let patches = self.0.iter().map(|step| decompress_part(&step[slice_index], max_size));
-        consume(&patches.collect::<Result<Vec<_>, _>>()?.iter().map(Vec::as_slice).collect::<Vec<_>>())
-    }
-}
 
 /// Names a version. Only a slice file of format 1 lacks the manifest.
 #[derive(Clone)]
@@ -213,22 +159,24 @@ impl VersionSlices {
     }
 
     /// Returns the version that the patches in `object` make of this one, after verifying the paths that they change.
-    pub fn derive_version(&self, object: SliceObject<'_>) -> Result<Arc<Self>, TableError> {
+    pub fn derive_version(&self, object: SliceObject<'_>, throttle: &Throttle) -> Result<Arc<Self>, TableError> {
         let (table, format) = (&self.table, &self.table.format);
         let change = Difference::from_parts(&object.parts, format.specs.len())?;
         let difference = lock(&self.difference).combine(&change);
+        let mut buffers = PatchBuffers::new([&difference, &change]);
         let create_overlay = |slice_index| {
-            difference.with_patches(format, slice_index, |patches| {
-                let overlay = table.create_overlay(slice_index, patches)?;
-                change.with_patches(format, slice_index, |new_patches| {
-                    format.verify_slice(slice_index, Some(&object.manifest), |root| {
-                        verify_patches(&table.read_slice(slice_index), patches, new_patches, root)
-                    })
-                })?;
-                Ok(overlay)
-            })
+            if change.is_large(format) {
+                throttle.wait_for_scan();
+            }
+            buffers.load_slice(format, slice_index)?;
+            let (patches, new_patches) = (buffers.get_patches(&difference), buffers.get_patches(&change));
+            let overlay = table.create_overlay(slice_index, &patches)?;
+            format.verify_slice(slice_index, Some(&object.manifest), |root| {
+                verify_patches(&table.read_slice(slice_index), &patches, &new_patches, root)
+            })?;
+            Ok(overlay)
         };
-        let overlays = (0..format.specs.len()).map(create_overlay).collect::<Result<_, _>>()?;
+        let overlays = (0..format.specs.len()).map(create_overlay).collect::<Result<_, TableError>>()?;
         Ok(table.add_version(VersionLabel::new(object.manifest), difference, overlays))
     }
 
@@ -236,24 +184,31 @@ impl VersionSlices {
     ///
     /// Scans wait only while one slice is patched, by all CPUs if the difference is large.
     /// An error means that memory is corrupt and the table unusable.
-    pub fn rebase_table(&self) -> Result<Difference, TableError> {
+    pub fn rebase_table(&self, throttle: &Throttle) -> Result<Difference, TableError> {
         let (table, format, change) = (&self.table, &self.table.format, lock(&self.difference).clone());
         let versions: Vec<_> = lock(&table.versions).iter().filter_map(Weak::upgrade).collect();
         let differences: Vec<_> = versions.iter().map(|version| lock(&version.difference).combine(&change)).collect();
+        let mut buffers = PatchBuffers::new(differences.iter().chain([&change]));
         for (slice_index, slice) in table.slices.iter().enumerate() {
+            if change.is_large(format) {
+                throttle.wait_for_scan();
+            }
+            buffers.load_slice(format, slice_index)?;
             let create_overlay = |difference: &Difference| {
-                difference.with_patches(format, slice_index, |patches| table.create_overlay(slice_index, patches))
+                // The previous base differs from this version as this version did from it.
+                if difference.0 == change.0 {
+                    return Ok(lock(&self.overlays[slice_index]).clone());
+                }
+                table.create_overlay(slice_index, &buffers.get_patches(difference))
             };
             let mut overlays = differences.iter().map(create_overlay).collect::<Result<Vec<_>, _>>()?;
             table.verify_coded_slice(slice_index)?;
-            change.with_patches(format, slice_index, |patches| {
-                let mut slice = slice.write().expect(LOCK_MESSAGE);
-                slice.apply_patches(patches)?;
-                for (version, overlay) in versions.iter().zip(&mut overlays) {
-                    std::mem::swap(&mut *lock(&version.overlays[slice_index]), overlay);
-                }
-                Ok(())
-            })?;
+            let mut slice = slice.write().expect(LOCK_MESSAGE);
+            slice.apply_patches(&buffers.get_patches(&change))?;
+            for (version, overlay) in versions.iter().zip(&mut overlays) {
+                std::mem::swap(&mut *lock(&version.overlays[slice_index]), overlay);
+            }
+            drop(slice);
             if let Some(checksums) = table.checksums.get(slice_index) {
                 *lock(checksums) =
                     compute_checksums(&table.read_slice(slice_index), format.specs[slice_index].leaves());
@@ -275,13 +230,14 @@ impl VersionSlices {
     }
 
     /// Gives the version slices of its own. After an error, the slices without a copy keep using their overlays.
-    pub fn create_copy(&self) -> Result<(), TableError> {
+    pub fn create_copy(&self, throttle: &Throttle) -> Result<(), TableError> {
         self.has_copy.store(true, Ordering::Relaxed);
         let difference = lock(&self.difference).clone();
+        let mut buffers = PatchBuffers::new([&difference]);
         for (slice_index, copy) in self.copies.iter().enumerate() {
-            let slice = difference.with_patches(&self.table.format, slice_index, |patches| {
-                Ok(self.table.read_slice(slice_index).with_patches(patches)?)
-            })?;
+            throttle.wait_for_scan();
+            buffers.load_slice(&self.table.format, slice_index)?;
+            let slice = self.table.read_slice(slice_index).with_patches(&buffers.get_patches(&difference))?;
             *lock(copy) = Some(Arc::new(slice));
         }
         Ok(())

@@ -16,8 +16,9 @@ use blindlist_runtime::Disk;
 use blindlist_scan::{Slice, SliceSpec, encode_slice};
 use rayon::prelude::*;
 
+use super::difference::{Difference, PatchBuffers};
 use super::owner_file;
-use super::table::{Difference, Table, VersionLabel, VersionSlices};
+use super::table::{Table, VersionLabel, VersionSlices};
 use super::table_format::{TableError, TableFormat, TableFormats};
 use crate::SEED_FILE_NAME;
 use crate::replica::seed::read_seed_table;
@@ -182,9 +183,10 @@ impl TableFiles {
                 Ok((Difference::from_parts(&object.parts, slices.len())?, VersionLabel::new(object.manifest)))
             });
             let Ok((difference, next_label)) = result.map_err(|error| *patch_error = Some(error)) else { break };
+            let mut buffers = PatchBuffers::new([&difference]);
             for (slice_index, slice) in slices.iter_mut().enumerate() {
-                let result = difference.with_patches(&format, slice_index, |patches| Ok(slice.apply_patches(patches)?));
-                result.map_err(io::Error::other)?;
+                buffers.load_slice(&format, slice_index).map_err(io::Error::other)?;
+                slice.apply_patches(&buffers.get_patches(&difference)).map_err(io::Error::other)?;
             }
             (stored, label) = (stored.add_patch_file(next_label.id, &difference.list_parts()), next_label);
         }

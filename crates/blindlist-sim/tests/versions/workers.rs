@@ -43,7 +43,9 @@ fn read_slice(cluster: &Cluster, worker_index: usize, number: u64) -> (VersionId
 fn decode_parts(object: &[u8], version: VersionId) -> Vec<Vec<u8>> {
     let object = SliceObject::decode(object).unwrap();
     assert_eq!(object.manifest.compute_id(), version);
-    object.parts.iter().map(|part| decompress_part(part, usize::MAX).unwrap()).collect()
+    let mut parts = vec![Vec::new(); object.parts.len()];
+    object.parts.iter().zip(&mut parts).for_each(|(part, bytes)| decompress_part(part, usize::MAX, bytes).unwrap());
+    parts
 }
 
 fn download_slice(cluster: &mut Cluster, worker: HostId, store_index: usize, version: VersionId) -> Vec<u8> {

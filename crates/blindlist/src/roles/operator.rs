@@ -50,8 +50,16 @@ pub fn run_worker(arguments: WorkerArguments) -> Result<()> {
     };
     let on_thread_start =
         if is_pool && thread_count == count_cpus() { start_pinned_thread } else { lower_thread_priority };
+    // Otherwise the pool inherits the priority of its first user, and its work on the table can displace the scan.
+    let table_pool = rayon::ThreadPoolBuilder::new().thread_name(|index| format!("table-{index}"));
+    table_pool.start_handler(|_| lower_thread_priority()).build_global()?;
     let table_executor = Arc::new(ThreadExecutor::new("table", Priority::Background));
-    let options = WorkerOptions { backend, scanner: Scanner::new(thread_count, on_thread_start), table_executor };
+    let options = WorkerOptions {
+        backend,
+        scanner: Scanner::new(thread_count, on_thread_start),
+        table_executor,
+        sleep: std::thread::sleep,
+    };
     let worker = Worker::new(&process.loaded.config, process.loaded.secret.clone(), resources, options, read_clock())?;
     let config = &process.loaded.config;
     let (generation, settings) =

@@ -1,3 +1,4 @@
+use std::cell::Cell;
 use std::net::SocketAddr;
 use std::time::Duration;
 
@@ -20,12 +21,22 @@ use blindlist_scan::{Backend, SliceSpec};
 /// Gives each sub-table five leaves, so that the ranges differ in length and the tree has padding.
 const MAX_RECORDS: u64 = 36_000;
 
+thread_local! {
+    /// The sum of the sleeps that throttles have requested.
+    static SLEEP_TIME: Cell<Duration> = const { Cell::new(Duration::ZERO) };
+}
+
+fn create_throttle() -> Throttle {
+    Throttle::new(Duration::from_secs(2), |duration| SLEEP_TIME.set(SLEEP_TIME.get() + duration))
+}
+
 /// A list and the files of worker 0, which is in a pool or in a coded cell.
 struct Fixture {
     deployment: Deployment,
     disk: Arc<SimulatedDisk>,
     files: TableFiles,
     format: TableFormat,
+    throttle: Throttle,
     list: blindlist_table::Table,
     manifest: Manifest,
     random: SeededRandom,
@@ -61,7 +72,7 @@ impl Fixture {
             filter: None,
         };
         let list = blindlist_table::Table::new(trust.initial_geometry(), [0; 32]);
-        let mut fixture = Self { deployment, disk, files, format, list, manifest, random };
+        let mut fixture = Self { deployment, disk, files, format, throttle: create_throttle(), list, manifest, random };
         fixture.publish_version(1000);
         fixture
     }
@@ -90,7 +101,10 @@ impl Fixture {
 
     fn derive_version(&self, parent: &VersionSlices, diff: &TableDiff) -> Result<Arc<VersionSlices>, TableError> {
         let patches = self.format.specs.iter().map(|spec| encode_slice_patch(diff, spec));
-        parent.derive_version(SliceObject::decode(&SliceObject::encode_uncompressed(&self.manifest, patches)).unwrap())
+        parent.derive_version(
+            SliceObject::decode(&SliceObject::encode_uncompressed(&self.manifest, patches)).unwrap(),
+            &self.throttle,
+        )
     }
 
     fn save_slice(&self, table: &Table, index: usize) -> std::io::Result<()> {
@@ -105,7 +119,13 @@ impl Fixture {
     fn append_version(&mut self, parent: &VersionSlices) -> Arc<VersionSlices> {
         let diff = self.publish_version(20);
         let version = self.derive_version(parent, &diff).unwrap();
-        self.files.save_patches(StoredTable::new(parent.id), &self.manifest, &version.rebase_table().unwrap()).unwrap();
+        self.files
+            .save_patches(
+                StoredTable::new(parent.id),
+                &self.manifest,
+                &version.rebase_table(&create_throttle()).unwrap(),
+            )
+            .unwrap();
         version
     }
 
@@ -146,7 +166,7 @@ fn every_version_stays_exact_while_another_thread_rebases_its_table() {
             let diff = fixture.publish_version(addition_count);
             versions.push(fixture.derive_version(versions.last().unwrap(), &diff).unwrap());
             copies.push(fixture.load_slices());
-            versions[versions.len() / 2].rebase_table().unwrap();
+            versions[versions.len() / 2].rebase_table(&create_throttle()).unwrap();
         }
         let (scanner, coding) = (Scanner::new(1, || ()), fixture.format.specs[0].coding());
         let mut keys = vec![0; 3 * get_key_size(coding.geometry().row_count())];
@@ -169,8 +189,8 @@ fn every_version_stays_exact_while_another_thread_rebases_its_table() {
         std::thread::scope(|scope| {
             let versions = &versions;
             let rebase = move |&index: &usize| {
-                versions[(index + 1) % 4].create_copy().unwrap();
-                versions[index].rebase_table().unwrap();
+                versions[(index + 1) % 4].create_copy(&create_throttle()).unwrap();
+                versions[index].rebase_table(&create_throttle()).unwrap();
                 versions[(index + 2) % 4].drop_copy();
             };
             let thread = scope.spawn(move || [3, 0, 2, 1, 3, 1].iter().cycle().take(24).for_each(rebase));
@@ -193,8 +213,13 @@ fn large_update_gets_a_copy_until_the_clients_have_left_the_base() {
     }
     held.remove(1);
     let (executor, mut now) = (Arc::new(InlineExecutor), Time::default());
-    let mut maintenance =
-        Maintenance::new(FileWriter::new(fixture.files.clone(), Arc::default(), executor.clone()), executor, 1.0, now);
+    let mut maintenance = Maintenance::new(
+        FileWriter::new(fixture.files.clone(), Arc::default(), executor.clone()),
+        create_throttle(),
+        executor,
+        1.0,
+        now,
+    );
     // Returns the base, and whether the new version has a copy, after three seconds with `key_counts` in each tick.
     let mut run_ticks = |key_counts: [u64; 2], has_spare_table| {
         for _ in 0..30 {
@@ -212,6 +237,21 @@ fn large_update_gets_a_copy_until_the_clients_have_left_the_base() {
     assert_eq!(run_ticks([300, 700], true), (1, true));
     assert_eq!(run_ticks([0, 1000], true), (3, false));
     held[0].table.verify_all_leaves().unwrap();
+}
+
+#[test]
+fn only_large_updates_wait_for_a_scan_that_is_behind_and_at_most_half_a_second_for_each_slice() {
+    for (addition_count, backlog_ms, expected_ms) in [(2500, 1000, 500), (2500, 100, 0), (20, 1000, 0)] {
+        let mut fixture = Fixture::new(true);
+        let (base, diff) = (fixture.create_table(), fixture.publish_version(addition_count));
+        let expected = Duration::from_millis(expected_ms) * fixture.format.specs.len() as u32;
+        fixture.throttle.record_backlog(Duration::from_millis(backlog_ms));
+        let version = fixture.derive_version(&base, &diff).unwrap();
+        assert_eq!(SLEEP_TIME.take(), expected, "addition_count={addition_count} backlog_ms={backlog_ms}");
+        version.rebase_table(&fixture.throttle).unwrap();
+        assert_eq!(SLEEP_TIME.take(), expected, "addition_count={addition_count} backlog_ms={backlog_ms}");
+        version.table.verify_all_leaves().unwrap();
+    }
 }
 
 #[test]
@@ -265,7 +305,7 @@ fn rebase_does_not_hide_a_flipped_bit_of_a_coded_slice() {
     let diff = fixture.publish_version(20);
     let version = fixture.derive_version(&parent, &diff).unwrap();
     parent.table.corrupt_slices(&create_coded_bit_flip(7));
-    assert!(version.rebase_table().is_err());
+    assert!(version.rebase_table(&create_throttle()).is_err());
 }
 
 fn check_withdrawal_and_reload(fixture: Fixture, create_fault: fn(u32) -> TableDiff) {
@@ -273,7 +313,7 @@ fn check_withdrawal_and_reload(fixture: Fixture, create_fault: fn(u32) -> TableD
     let (trust, id) = (Trust::new(&fixture.deployment.trust).unwrap(), fixture.manifest.compute_id());
     let (settings, mut now) = (&fixture.deployment.topologies[0].settings, Time::default());
     let writer = FileWriter::new(fixture.files.clone(), Arc::default(), Arc::new(InlineExecutor));
-    let mut slices = SliceSet::new(writer, Arc::new(InlineExecutor), &trust, settings, 0.5, now);
+    let mut slices = SliceSet::new(writer, create_throttle(), Arc::new(InlineExecutor), &trust, settings, 0.5, now);
     let mut run_tick = |slices: &mut SliceSet| {
         now += Duration::from_millis(100);
         slices.handle_assignment(now, 0, SliceAssignment { live: vec![id], ..SliceAssignment::default() });
