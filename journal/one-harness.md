@@ -132,4 +132,7 @@ Repeated runs under that load found [one, in the product](runtime-driver.md#real
 | `brief_failure_discards_begun_snapshot`, `clock_step_removes_prefilter_deltas`, `frozen_mirror_hides_updates`, `frozen_mirror_restarts_catch_up`, `previous_connection_stores_older_prefilter`, `two_frozen_mirrors_count_as_current` | 1 s | The publisher reports that it has written the version's prefilter files |
 | `damaged_snapshot_hides_newer_one`, `lagging_mirror_exhausts_budget`, `new_links_abandon_prefilter_version`, `repair_in_outage_installs_older_prefilter`, `repair_installs_older_prefilter`, `small_damaged_delta_exhausts_budget` | They copied those files once the cluster was ready or an agent had the version, neither of which implies them | The same |
 
+Afterwards the 130 cluster tests and the scenarios of `agent`, `keys` and `operations` passed once each. `machine_joins_and_leaves` failed once in three runs, with 155 of 19,274 slots missed and no wrong answer.
+That run had a load average near 300, other processes on its CPUs, and twice its usual CPU time. The others missed 2 and 0. Overload is the likely cause, but is not established, and the scenario is unchanged.
+
 The alert scenario `ListFalseProfiles` proves nothing about its attack, since the testbed signs no link profiles. Its comment now says so, and the simulator's seeds cover the attack.
