@@ -59,6 +59,17 @@ The flood of 70 frames then passed 5 of 5 runs in Firefox on two busy vCPUs, whi
 Tests in `faults`: "blocks while the agent hangs, and checks again on request" is replaced by "holds a POST and a listed page while the agent hangs, and continues both when it answers",
 which needs no click. "Check again" keeps its test with a silent operator. New are "does not take a delay of the native messages ...", "fails a subresource while the agent hangs ..." and "releases no listed request in an outage ...", and two unit tests of the relay. The flood tests are unchanged.
 
+### The flood of 70 frames
+
+On two vCPUs of a Zen 4, the test passed in four runs of Firefox's suite. When the host then took 30 to 60% of those CPUs as steal time, the user's page missed the 30 s in three of six repetitions,
+with no warning in its tab. With a longer timeout it once took over 90 s, and was requested when the frames' processes had started. **Without the extension it took 134 s**, in one run.
+No `agent_timeout` was seen in those failures, so the test was measuring how fast Firefox starts 70 processes.
+
+In this test Firefox's sites now share processes. The page, the timeouts and the assertions are the same, and Chromium still starts a process for each site.
+Firefox loses the starved main process, which the two deterministic tests above stand for. Under the same steal time the test then passed 13 of 13 runs.
+
+`session.new` now has the 90 s of the browser's start instead of a command's 30 s, which two Firefoxes on two vCPUs exceeded twice.
+
 ## A connection that closes before its first event
 
 The extension took every connection that closed before `hello` for a missing agent, and released its checks. With a proxy that accepts and then closes each connection, both browsers sent a listed request at once.
@@ -84,7 +95,9 @@ The agent therefore always reads, including each `cancel`. About 20 flooding tab
 A page that is left loses its unsent checks too. In an outage, checks that have timed out are cancelled while others wait, so a site's requests go out at 250 in 4 s.
 
 With a real agent in `fleet`, a tick of 10 s and 1,200 requests of a listed host, another tab fetched twice a second. Before the change its first request failed after 6 s, in two runs of two in Chromium.
-After it none of 40 failed, in two runs in each browser. The slowest took 0.35 s in Chromium and 5.5 s in Firefox, on two vCPUs; the cause of that one is not established.
+After it none of 40 failed, in two runs in each browser. The slowest took 0.35 s in Chromium and 5.5 s in Firefox, on two vCPUs.
+That one presumably shared a batch with the flood: Firefox's `ConduitsParent` groups `webRequest` events for up to 250 ms, and `ConduitsChild` returns their results together.
+In `lookups` too, with the previous binary, none of a page's 100 requests went out before the last verdict. No extension can change that.
 
 `agent.test.js` runs the connection against a model of the agent, without a browser or a clock. Six of its seven tests fail with the previous code, and the other covers the repetition after `queue_full`.
 

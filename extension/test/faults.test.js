@@ -145,21 +145,30 @@ describe("faults", () => {
     }
   });
 
+  async function expectServiceDuringFlood(script) {
+    await runScript(await openPage("https://flood.test/"), `${script}; open("${LISTED_URL}")`);
+    await openPage(`https://${createFalseMatchHost()}/`);
+    await waitForWarning("listed");
+    ["phishing.test", "toolbar.test"].forEach(expectNoRequest);
+  }
+
   const createFlood = (count, url) => `for (let index = 0; index < ${count}; index++) fetch(${url}).catch(() => {})`;
   for (const [name, script] of Object.entries({
     "2,000 unlisted URLs": createFlood(2000, "`/${index}?empty`"),
     "2,000 listed URLs": createFlood(2000, "`https://toolbar.test/${index}`"),
     "40 URLs of 1 MB": createFlood(40, "`https://toolbar.test/${index}`.padEnd(1e6, 'a')"),
-    "70 sites in frames":
-      "for (let index = 0; index < 70; index++) document.body.append(Object.assign(document.createElement('iframe'), { src: `https://frame-${index}.test/?body=<img src=//toolbar.test/${index}>` }))",
   })) {
-    it(`blocks a page's popup and serves the user during requests for ${name}`, async () => {
-      await runScript(await openPage("https://flood.test/"), `${script}; open("${LISTED_URL}")`);
-      await openPage(`https://${createFalseMatchHost()}/`);
-      await waitForWarning("listed");
-      ["phishing.test", "toolbar.test"].forEach(expectNoRequest);
-    });
+    it(`blocks a page's popup and serves the user during requests for ${name}`, () => expectServiceDuringFlood(script));
   }
+
+  it("blocks a page's popup and serves the user during requests for 70 sites in frames", async () => {
+    // Firefox would start 70 processes before it loads the user's page, which takes minutes on busy CPUs.
+    const preference = "fission.webContentIsolationStrategy";
+    if (IS_FIREFOX) await browser.evaluateInChrome(`Services.prefs.setIntPref("${preference}", 0)`);
+    await expectServiceDuringFlood(
+      "for (let index = 0; index < 70; index++) document.body.append(Object.assign(document.createElement('iframe'), { src: `https://frame-${index}.test/?body=<img src=//toolbar.test/${index}>` }))",
+    ).finally(() => IS_FIREFOX && browser.evaluateInChrome(`Services.prefs.clearUserPref("${preference}")`));
+  });
 
   it("withdraws the lookups of a page that the tab has left", async () => {
     const codes = [];
