@@ -70,6 +70,9 @@ Firefox loses the starved main process, which the two deterministic tests above 
 
 `session.new` now has the 90 s of the browser's start instead of a command's 30 s, which two Firefoxes on two vCPUs exceeded twice.
 
+"does not take a delay of the native messages ..." failed once in Chromium, in its cleanup: a relay that it had stopped no longer existed. **Why it had exited is not established.**
+The cleanup now resumes only the remaining relays, and the assertion is unchanged.
+
 ## A connection that closes before its first event
 
 The extension took every connection that closed before `hello` for a missing agent, and released its checks. With a proxy that accepts and then closes each connection, both browsers sent a listed request at once.

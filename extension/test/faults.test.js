@@ -227,7 +227,9 @@ describe("faults", () => {
       await browser.evaluateScript(tabId, `void (self.result = fetch("/data").then(({ status }) => status, String))`);
       await sleep(8000);
     } finally {
-      relayIds.forEach((processId) => process.kill(Number(processId), "SIGCONT"));
+      // A relay whose port has closed can have exited.
+      const remainingIds = relayIds.filter((processId) => fs.existsSync(`/proc/${processId}`));
+      remainingIds.forEach((processId) => process.kill(Number(processId), "SIGCONT"));
     }
     assert.equal(await browser.evaluateScript(tabId, "self.result"), 200);
   });
