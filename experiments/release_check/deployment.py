@@ -242,11 +242,11 @@ class Deployment:
             )
             time.sleep(5)
 
-    def export_versions(self, first: int) -> None:
-        """Exports the versions from `first` to the newest from all stores, and records the step that each one holds."""
-        numbers = [number for number in self.saved_versions if number >= first]
+    def export_versions(self) -> None:
+        """Exports the versions of the current history from all stores, and records the step that each one holds."""
+        newest = max(self.get_status(name).get("version") or 0 for name in self.list_names("a-store"))
         steps = {compute_export_digest(step): step for step in range(self.step + 2)}
-        for version in range(min(numbers), max(numbers) + 1):
+        for version in range(min(self.saved_versions), max(newest, *self.saved_versions) + 1):
             for name in self.list_names("store"):
                 command = f"blindlist export --config {get_config_path(name)} --version {version}"
                 result = subprocess.run(command.split(), capture_output=True)

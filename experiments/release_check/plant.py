@@ -31,10 +31,10 @@ def get_server_link(record: Record) -> Packets:
     return max(list_links(record, "127.0.3.1"), key=len)
 
 
-def repeat_packet(packets: Packets, count: int, added_size: int = 0) -> None:
-    """Replaces the fifth last packet with `count` copies."""
-    time, size = packets[-5]
-    packets[-5:-4] = [(time, size + added_size)] * count
+def repeat_packet(packets: Packets, count: int, added_size: int = 0, index: int = -5) -> None:
+    """Replaces the packet at the negative `index` with `count` copies."""
+    time, size = packets[index]
+    packets[index : index + 1] = [(time, size + added_size)] * count
 
 
 def repeat_answer(record: Record, delay_seconds: float) -> None:
@@ -78,6 +78,7 @@ FAULTS: list[tuple[str, Callable[[Record], object]]] = [
     ("client traffic", lambda record: repeat_packet(list_links(record, "127.0.9.100")[0], 1, added_size=1)),
     ("server traffic", lambda record: repeat_packet(get_server_link(record), 1, added_size=1)),
     ("server traffic", lambda record: get_server_link(record).__delitem__(slice(-200, -150))),
+    ("server traffic", lambda record: repeat_packet(get_server_link(record), 4, index=-200)),
     ("activity hidden", delay_busy_requests),
     ("lookups hidden", mark_busy_slots),
     ("lookups hidden", lambda record: record.logs.update(log="checked harmless-1.test")),

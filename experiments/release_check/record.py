@@ -70,7 +70,9 @@ class Record:
             | {"start": self.start + row["start_ms"] / 1000, "time": self.start + row["end_ms"] / 1000}
             for row in self.replay_results
         ]
-        self.checks: list[Event] = sorted(self.events["check"] + replay_checks, key=lambda check: check["time"])
+        # A later check can name a version that follows the exports.
+        checks = [check for check in self.events["check"] + replay_checks if check["time"] <= self.end]
+        self.checks: list[Event] = sorted(checks, key=lambda check: check["time"])
         self.flows = read_capture(directory / "all.pcap")
         self.capture_drops = re.findall(r"([1-9]\d*) packets dropped", (directory / "tcpdump.log").read_text())
         self.frames = [line.split() for path in directory.glob("attacks/*.frames") for line in path.open()]

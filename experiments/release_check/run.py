@@ -26,5 +26,5 @@ except Exception:
     log_event("error", message=traceback.format_exc()[-1500:])
 deployment.is_stopped = True
 clients.stop()
-deployment.export_versions(0)
+deployment.export_versions()
 log_event("done")

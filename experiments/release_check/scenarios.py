@@ -232,7 +232,7 @@ class Faults:
             self.observe("two later updates", 6, deployment.publish_step)
             deployment.signal_nodes("publisher")
             time.sleep(2)
-            self.observe("exports", 0, lambda: deployment.export_versions(0), has_versions=False)
+            self.observe("exports", 0, deployment.export_versions, has_versions=False)
             self.observe(
                 "undeclared rollback",
                 self.expiry_ticks,

@@ -57,8 +57,9 @@ def verify_server_links(record: Record) -> Iterator[Finding]:
                 start, end = max(start, first), min(end, last)
                 window = [start, *times[bisect.bisect(times, start) : bisect.bisect(times, end)], end]
                 silence, time = max((late - early, early) for early, late in itertools.pairwise(window))
+                # After a stall within a send, that packet and the current tick's leave together, just before the next.
                 is_surplus = any(
-                    late - early < 18.4 * tick_seconds for early, late in zip(window[1:-1], window[21:-1], strict=False)
+                    late - early < 17.9 * tick_seconds for early, late in zip(window[1:-1], window[21:-1], strict=False)
                 )
                 if silence > MAX_SILENCE_SECONDS or is_surplus:
                     failures.append(
