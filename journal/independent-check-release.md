@@ -5,7 +5,7 @@ It starts from what [the previous check](independent-check-load.md#not-checked) 
 
 ## Promises
 
-They come from the brief, the threat model, the manual, and the requirements for failover and resizes.
+They come from the threat model, the manual, and the requirements for the service, for failover and for resizes.
 
 | Promise | How the record shows it |
 |---|---|
@@ -25,7 +25,7 @@ They come from the brief, the threat model, the manual, and the requirements for
 | fair | In overload every session is served, and the counts vary no more than by chance |
 | runbook, recovery, no crash | The manual's blocks succeed, all nodes become ready by themselves, and no process exits |
 
-`plant.py` plants 19 faults in a clean record, such as a mixed detail, a stale answer, a lost version, a missing or larger datagram, a marked key bit, and slots that were never sent. The verifier found all 19.
+`plant.py` plants 20 faults in a clean record, such as a mixed detail, a stale answer, a lost version, a missing or larger datagram, a marked key bit, and slots that were never sent.
 
 ## Method
 
@@ -53,12 +53,13 @@ One vector of keys for each stripe probably outlasts the deadline at that speed,
 
 ## Findings before the final commit
 
-These runs used 52e50f8b, a0423427 and a9b1065d, on four CPUs of a Zen 4 with a load average of 60 to 190. None had a wrong, stale or regressing answer, a lost version or a leak.
-In six of them a stall of the generator of 0.4 to 2 s cost more slots than a phase allows.
+These runs used 52e50f8b, a0423427, a9b1065d and 7eb7682a, on four CPUs of a Zen 4 with a load average of 60 to 370, of which the hypervisor withheld up to 70%. None had a wrong, stale or regressing answer, a lost version or a leak.
+In eight of them, stalls of the generator of 0.4 to 8 s cost more slots than a phase allows.
+After a stall of 0.3 s within a send, a worker's late packet and those of two current ticks left within 30 ms. The verifier called that a surplus, and now allows two ticks' worth instead of 1.6.
 
 | Severity | Finding | State |
 |---|---|---|
-| Medium | After 43 s of corrupt slices, a worker stayed `catching_up` for minutes although its stores were correct again, in two runs of two. Each invalid object had doubled the turn of the lane's next source, and one source then kept it | Fixed in eeb781d0 |
+| Medium | After 43 s of corrupt slices, a worker stayed `catching_up` for minutes although its stores were correct again, in two runs of two. Each invalid object had doubled the turn of the lane's next source, and one source then kept it | Fixed in eeb781d0, after which it took 22 s |
 | Low | One operator's false `lost_number` made `publish` state a rollback as a fact, and advise a restore | Fixed in bfcbaed8 |
 | Low | A change of the tick from 5 s to 6 s had **97.2%** of the due slots on time, and 98.2% with kills. A response and a join fill so short a tick. Without free leases in the other group it had 71% | A known issue. `tick` still requires 99%, and `tick-kills` now has a tick of 15 s |
 | Low | A publisher that starts on an empty, stalled disk sends nothing until the disk responds. It logs its start only then | Open. The verifier counts from that log line |
