@@ -59,7 +59,8 @@ A detail has no reserved slots, and can still time out after the decision.
 | The simulator's answer checker | An outage expires every check, so it may then end with its most specific records too. Seed 60001064 showed that the checker lacked this case |
 | `AVA7` of the recorded histories | Stricter: a timeout under overload across a new version is no longer exempt |
 
-Without the extension, seven of the new unit tests and the seed fail.
+Without the extension, seven of the new unit tests and the seed fail. The one run of `detail_timeouts.py` was starved of CPU time, with the generator up to 49 s late. It had no wrong answer, and says nothing about timeouts,
+so the gain for overlapping details is shown only by the unit test.
 
 ## Decisions keep the order of answers
 
