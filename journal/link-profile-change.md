@@ -42,6 +42,8 @@ a held lock repeats the exchange, which could then find a withheld slot expired.
 The real run had a Zen 4, build profile `dev`, 100,000 records, and the leader killed while the table was staged. No slot failed, and none of 3,731 checks was refused. Since early slots could hide missing ones in a sum,
 `change_of_the_tick_leaves_no_due_slot_unsent` also bounds every gap of every client.
 A second run, with a worker, a frontend and a store killed during the drain, had 50 to 99.7%. Its generator was up to 3.6 s late on an overloaded host, and its misses coincide with that, so it says nothing about the product.
+Its repetition had 99.7, 107.3, 105.1, 105.4 and 102.3%, with 14 of 9,766 slots lost and the generator up to 0.3 s late. Three of 8,644 checks were refused with `service_full`, none of them of a harmless link.
+The three groups that serve during a drain had 96% of their leases taken, which is the likely cause. It was not examined.
 
 **One group still skips slots.** Its last client hears of the drain after a tick and a deadline, and only then can the group restart, when the first clients' slots are already overdue. Clients without another group wait for their next tick as before.
 At a tick of 5 s, a response and a join fill the tick: a second checker had 97.2% of the due slots with two groups.
