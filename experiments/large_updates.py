@@ -40,7 +40,9 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--other-cpus", type=int, nargs="+", required=True)
     parser.add_argument("--capacity", type=float, help="in slots/s [default: measure it]")
     parser.add_argument("--first-percent", type=int, default=84, help="of the ramp, relative to `bench scan`")
-    parser.add_argument("--load", type=float, default=0.85, help="as a share of the capacity; 0 measures only the capacity")
+    parser.add_argument(
+        "--load", type=float, default=0.85, help="as a share of the capacity; 0 measures only the capacity"
+    )
     parser.add_argument("--perf", help="write a profile of the updates to this file")
     return parser.parse_args()
 
