@@ -93,9 +93,68 @@ The first guess for the conversions was arithmetic, but their time was cache mis
 
 The synthetic patch costs 27% where `bench scan --changes` had 53% above. That command was not run again. Its table is full, so it may have more changed rows.
 
+## Throttling the table jobs
+
+**Result.** At 85% load the new worker had more slots on time than `52e50f8b` in all eight pairs of runs, but **reached 99.9% in only two**. In the second series, the last version was in use 3 to 23 s later.
+
+**The budget.** The three updates cost both workers' table threads 13 to 22 CPU seconds, which is 4 to 6% of their CPUs over the run, and 15% are spare. So the target is possible on average, and the bursts miss it.
+A running table thread takes a quarter of a worker of two vCPUs, and a large overlay adds 15% to its keys: 0.85 × 1.15 + 0.25 is 123%. In a profile on a busy Zen 4 virtual machine,
+45% of the table thread was the kernel clearing new pages, 10% copying, 12% conversions and 5% LZ4.
+
+A lower priority cannot confine that work to the spare time, because the scan has no idle time: at a lower load it runs smaller batches. Its backlog is the signal.
+
+| Change | Reason |
+|---|---|
+| **Throttle.** Before each slice, a large verification, copy or rebase, and a pool's save, wait while the backlog exceeds 30% of `reply_timeout` | The wait ends after 500 ms, so with 16 slices a job takes at most 8 s longer in overload. Small updates do not wait, except behind such a job |
+| The worker starts its rayon pool at the scan's priority | It inherited the priority of its first user. That could be the thread that measures the scan rate at the start, so rebases and saves had **three times the scan's weight** on every CPU |
+| A job decompresses each patch once, into buffers that all slices share, and the previous base takes over the new base's overlay | A verification decompressed the new patch twice, and a rebase once for each version that needs it |
+
+**Method.** `large_updates.py --records 4000000 --changes 75000 --tick-seconds 4 --stripes 4`, on 32 vCPUs of a shared Zen 3 host. Several clusters ran at once on separate vCPUs, two for each worker,
+so the cells of a column had the same time, but not the same hyperthread neighbours. Each series began with ramps, whose median is its capacity. No answer was wrong.
+`experiments/large_update_switches.patch`, for `52e50f8b`, has the switches and the script.
+
+Series 1 had four clusters at once. Its ramps gave 2,256, 2,789 and 2,844 slots/s, and the fourth failed at 2,072. The slots on time at 85% of 2,789, in percent:
+
+| Round | 1 | 2 | 3 | 4 | 5 | CPU seconds of the table threads and pools |
+|---|---|---|---|---|---|---|
+| `52e50f8b` | 85.30 | | 99.02 | | 59.28 | 26; 17; 26 |
+| Shared buffers | | 81.95 | | 99.39 | | 19; 15 |
+| and the pool's priority | 90.81 | | 99.20 | | 57.54 | 23; 15; 23 |
+| **and the throttle** | 91.51 | | 100 | | 63.47 | 17; 16; 22 |
+| and an announcement only after the copy | 94.04 | | 99.93 | | 67.13 | 18; 15; 21 |
+| No copy, no throttle | | 87.67 | | 99.79 | | 15; 13 |
+| No copy, with the throttle | | 86.08 | | 99.35 | | 15; 13 |
+| The same, but rebases do not wait | | 84.56 | | 99.54 | | 14; 12 |
+| The worst cluster **before** the updates | 89.93 | 64.12 | 99.46 | 100 | 75.71 | |
+
+Series 2 had three at once. Its ramps gave 2,793 and 2,914 slots/s, and the third failed at 2,713. Before the updates all clusters had 100%, except one with 99.47% at 70% load.
+
+| Round | 1 | 2 | 3 | 4 | 5 | Seconds until the last version is in use |
+|---|---|---|---|---|---|---|
+| `52e50f8b` at 85% of 2,854 | 95.17 | 87.96 | 99.80 | 91.80 | 94.63 | 67; 64; 61; 62; 63 |
+| All three changes at 85% | 99.21 | 88.35 | 100 | 96.80 | 99.01 | 79; 79; 64; 85; 78 |
+| At 70% | 100 | 98.55 | 100 | 100 | 98.51 | 67; 70; 62; 66; 64 |
+
+**Own effects.** The throttle gains 0.7, 0.8 and 5.9 points. The buffers and the priority together save 2 to 3 CPU seconds, and their effect on the slots (+5.5, +0.2, -1.7) is within the noise.
+
+**Why the target is missed.** The capacity of this host varies by more than the 15% that are spare: identical ramps differ by over a quarter, and in three rounds of series 1 up to 36% of the slots were late before any update.
+A worker starts on the first patch after about 25 s, and in rounds 2, 4 and 5 of series 2 the new worker already missed slots in the first 15 s, while only the publisher and the stores worked, on other vCPUs.
+That does not explain everything. In rounds 1 (85%) and 5 (70%), one of the two workers missed slots only at the end, around the last version's rebase and save. Their cause was not found.
+
+| Rejected | Why |
+|---|---|
+| Announcing a large version only after its copy exists | It is no better in the one quiet round, and 2.5 and 3.7 points better in overload. It delays every large version, and with a 30 s tick the clients arrive after the copy anyway |
+| No copy (`experiments/without_copy.patch`, which has not been tested; the runs used a switch) | It saves 2 to 4 CPU seconds and a table's memory, and does as well here, where all sessions move at once. But with 40% of the keys on a large overlay the kernel takes 15% longer, against 4 to 5% without one, and real clients are split for minutes |
+
+The overlay's costs are from `compare_scans/version_mix.rs` with 146 changed rows per leaf, in thread CPU time on a busy Zen 4: 1,024 keys with GFNI, and 512 with `avx2`. With all keys on it they are 16 and 13%.
+
+**Tests.** `only_large_updates_wait_for_a_scan_that_is_behind_and_at_most_half_a_second_for_each_slice` is new. The other tests of `worker/table/tests.rs`, the fuzz harness and `decode_parts` in the simulator's tests
+only follow the new signatures. The simulator does not wait, so it does not cover the delay. No test covers the pool's priority.
+
 ## Open
 
 - No run with 16M records and 300,000 changes exists. `experiments/large_updates.py` has those defaults, and needs about 32 CPUs and 80 GB.
-- Not built: holding a large version only after its copy exists, and a weight for the table thread that depends on the worker's CPUs. Each addresses one of the two costs in those ten seconds.
+- The target is not met, and no load is known at which 99.9% holds in every run. That needs a host of constant speed, with the stores and the publisher on other machines.
+- A copy that keeps its pages between updates would save up to 45% of the table thread on a virtual machine, for the permanent memory of a second table. It is not built.
 - `load` shares one prefilter, so its sessions change version together. A population that is split for minutes is not measured on a cluster. With three versions in use, the least used one has an overlay.
 - The periodic memory check does not cover a copy. Probes and clients detect a fault in it.

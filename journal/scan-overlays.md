@@ -94,9 +94,13 @@ version. So it is not applied.
   The other suspects do not fit either. Probes use the versions of the clients' keys. Workers still had
   88% of their memory in huge pages after the update. The fleet's speed did not fall further with later updates.
 
+**Two suspects that do not explain it.** `version_mix.rs` compared three builds in thread CPU time, on a busy Zen 4, in 64 to 256 rounds. Equal builds differ by up to 3%. Neither change is applied.
+
+| Suspect | Test | Result |
+|---|---|---|
+| `Batch::has_room` lets the most urgent key start a vector beyond a stripe's 1,536 keys, which splits the stripe into two blocks | Blocks of up to 2,048 keys | At 1,600 keys one block is 1 to 2% faster than two. A key costs 235 µs there in two blocks, and 238 µs at 1,472 keys |
+| An overlay's band of ancestors stores 8 equal rows for every leaf, 2.8 KB, which each block of keys reads | Leaving the band out, which gives wrong answers and an upper bound | 2 to 3% for mixes with an overlay at 256 keys, and nothing measurable at 1,472 and 1,600 |
+
 **Not measured,** and no profile was taken:
 
-- `Batch::has_room` lets the most urgent key start a vector beyond a stripe's 1,536 keys, which splits the stripe into two
-  blocks. That may be why the patch gains nothing in overload.
 - The patch's round keys take 22 cache lines for each vector instead of 6, and are not prefetched. That may be its 2%.
-- An overlay's band of ancestors stores 8 equal rows for every leaf, 2.8 KB, which each block of keys reads.
