@@ -271,7 +271,7 @@ Someone who did not write the extension compared a loopback server's record with
 | "Proceed" does not release such a request, by the code: it has no tab. | In the manual. An exception for the host would apply to every tab. |
 | Chromium sends a shared or service worker's WebSocket, an Early Hints preload, and Reporting API and NEL reports to a listed URL. | In the manual, since no API stops them: see below. |
 | In Chromium, a listed frame that a service worker answers is never checked. Firefox's `about:reader?url=` fetches a listed URL. | In the manual. A warning now replaces the reader view, with a test in `warnings`. |
-| `view-source:` of a listed URL sends no request, but shows no readable warning. | Open. |
+| `view-source:` of a listed URL sends no request, but shows no readable warning. | A limit, which docs/agent.md states. |
 
 A later experiment in Chromium 156, with an HTTP/2 server on loopback, tried the other APIs:
 

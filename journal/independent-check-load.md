@@ -68,7 +68,7 @@ Server links changed their size only when a machine joined or left and with the 
 | Low | **Requests that arrive late together are dropped without a count.** After a common delay of 120 to 330 ms at 800 slots/s, most of the delayed slots were `lost`, and no frontend counted a refusal. With 60 slots/s, ten delays of 200 ms cost none. From the code: a late request may wait for two more batches, each with a quarter of spare room, and `place_session` then leaves it in its missed batch | Seen in the generator's stalls; `run.py OUT paused-clients` has the small case | Counted in `blindlist_unscheduled_requests_total`. They are still dropped, which concerns load generators, and a path that delays both members of a group |
 | Low | **The second member of a group refuses up to half of its first slots** with `timeout`, after its own start or its clients', while its partner answers all. No client saw such a refusal. Probably the answer to the partner's key arrives before the session has a lease there, and the worker does not answer the same key again | `run.py OUT zone`, and the counters of the odd frontends in `events.jsonl` | Fixed after the clients' start: the session had a lease, but adopted no answer before it had a phase. `second_member_answers_the_first_slot_of_each_client` had 50 refusals for 50 clients, and has none. After the member's own start it has no session to keep the answer for |
 | Low | `cluster add-machine` refuses a cluster with a placement. In a pool of 30 with 15 groups, the 31st machine adds no lease, and the removal of one drains a group | `init add-machine` on such a plan | As designed |
-| Low | `load --publisher-socket` does not follow a change of the leader | By reading `updater.rs` | Open |
+| Low | `load --publisher-socket` does not follow a change of the leader | By reading `updater.rs` | A limit of the tool, which docs/workloads.md states |
 
 ## Why 0.5% of the long details time out in `load`
 

@@ -22,7 +22,7 @@ These come from reading, and have no test.
 
 | Where | Sequence | Effect |
 |---|---|---|
-| `count_due_slots` of `load` | It rounds each session's due ticks down, and `on_time_share` divides by the ended slots | In 180 s with a tick of 30 s, a session can skip one tick unnoticed. Compare `on_time` with the sessions times the ticks |
+| `count_due_slots` of `load` | It rounds each session's due ticks down, and `on_time_share` divides by the ended slots | In 180 s with a tick of 30 s, a session can skip one tick unnoticed. `due_on_time_share` now shows that |
 
 ## Changed tests
 

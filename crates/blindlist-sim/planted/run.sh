@@ -217,7 +217,7 @@ check_planted_bug unnoticed-pause blindlist-server/src/frontend/clients/admissio
     'due_tick_count.saturating_sub(1)' 'due_tick_count.min(0)' \
     repeated_pauses 'is_tick_first=false'
 check_planted_bug pause-ends-leases blindlist-server/src/frontend/clients/admission.rs \
-    '} else if !is_frontend_late && next_tick >= self.recovery_end_tick {' '} else {' \
+    '!is_frontend_late && next_tick >= self.recovery_end_tick' 'true' \
     repeated_pauses 'is_tick_first=true'
 check_planted_bug no-stagger blindlist-client/src/node/tick.rs \
     'if self.get_intent() == Intent::Join { window }' 'if true { window }' \
