@@ -61,7 +61,7 @@ After a stall of 0.3 s within a send, a worker's late packet and those of two cu
 |---|---|---|
 | Medium | After 43 s of corrupt slices, a worker stayed `catching_up` for minutes although its stores were correct again, in two runs of two. Each invalid object had doubled the turn of the lane's next source, and one source then kept it | Fixed in eeb781d0, after which it took 22 s |
 | Low | One operator's false `lost_number` made `publish` state a rollback as a fact, and advise a restore | Fixed in bfcbaed8 |
-| Low | A change of the tick from 5 s to 6 s had **97.2%** of the due slots on time, and 98.2% with kills. A response and a join fill so short a tick. Without free leases in the other group it had 71% | A known issue. `tick` still requires 99%, and `tick-kills` now has a tick of 15 s |
+| Low | A change of the tick from 5 s to 6 s had **97.2%** of the due slots on time, and 98.2% with kills. A response and a join fill so short a tick. Without free leases in the other group it had 71% | A limit, which docs/operations.md states. `tick` still requires 99%, and `tick-kills` now has a tick of 15 s |
 | Low | A publisher that starts on an empty, stalled disk sends nothing until the disk responds. It logs its start only then | A limit, which docs/versions.md states. The verifier counts from that log line |
 
 `load` hid slots that were due but never sent, because `on_time_share` divides by the ended slots and `missed_slots` rounds each session's ticks down.

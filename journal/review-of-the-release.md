@@ -39,7 +39,8 @@ Every command and option that the manual names exists. The product has no unused
 | Firefox's flood of 70 frames | Its sites share processes | The same assertions on a lighter workload. Two tests that delay the native messages cover the starved browser, and Chromium's case is unchanged |
 | "does not take a delay of the native messages …" | The cleanup skips a relay that has exited | The same assertion. A relay of the previous test probably still waited for its port to close |
 | The tests of the worker's table, and `versions/workers.rs` | Pass a throttle or a buffer | The same assertions |
-| `release_check`: `tick-kills` | A tick of 15 s instead of 5 s, after it missed 99% | **Easier.** `tick` keeps the short tick and the limit, and the README has the known issue |
+| `release_check`: `tick-kills` | A tick of 15 s instead of 5 s, after it missed 99% | **Easier.** `tick` keeps the short tick and the limit, and the runbook states the cost |
 | `release_check`: the verifier | Allows a surplus of 2.1 instead of 1.6 ticks on a server link, and ignores checks that end after the record | Weaker, after a failure that a stall within a send explains. A new planted fault has three surplus datagrams. CI does not run it |
+| The planted bug `pause-ends-leases` | Follows the frontend's changed condition | The same bug. This review had missed that its pattern no longer matched |
 
-Two known issues have no expected-failure test in CI: late slots during large updates, and the slots of a change of the tick with one group or a short tick.
+Two former known issues are now stated as limits: late slots during large updates, and the slots of a change of the tick with one group or a short tick. Both miss their targets, and neither has a test in CI.
