@@ -1,6 +1,6 @@
 # Review of the release 0.3.0
 
-The review covers code that had had no second reader, the manual, and every commit after 52e50f8b. Its author wrote none of that code. It is **by reading only**: no test was run for it.
+The review covers code that had had no second reader, the manual, and the changes to the product and its tests from 52e50f8b to 0b29c442. It leaves out the new scripts and patches in `experiments/`. Its author wrote none of that code. It is **by reading only**: no test was run for it.
 
 ## Findings
 
