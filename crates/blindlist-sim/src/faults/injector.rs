@@ -241,6 +241,8 @@ impl Injector {
             DiskFault::Corrupt => {
                 let name = disk.corrupt_file(&mut *self.random);
                 tracing::info!("corrupted {name:?} on {}", cluster.get_name(host));
+                // A store never reads the files of an abandoned history, and no peer has to have them.
+                let name = name.filter(|name| !name.starts_with("abandoned-before-"));
                 damaged_files.extend(name.and_then(|name| disk.get_image().remove_entry(&name)));
             }
         }

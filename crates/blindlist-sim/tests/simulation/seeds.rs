@@ -91,6 +91,12 @@ fn new_link_profiles_stop_no_staged_resize() {
     assert_eq!(run_seed(334).unwrap().get_count("changes of the link profile"), 1);
 }
 
+/// A store's file is corrupted after a restore has moved it out of the store's history.
+#[test]
+fn corrupt_file_of_an_abandoned_history_needs_no_repair() {
+    run_seed(60_005_600).unwrap();
+}
+
 /// A session presents a ticket from before its group changed the link profile, for a lease that a client has taken since.
 #[test]
 fn ticket_of_the_previous_link_profile_displaces_no_client() {
