@@ -57,9 +57,11 @@ fn renewal_revocation_and_root_rotation_restart_no_node_and_refuse_no_check() {
                     .values()
                     .all(|report| report["key_statement_serials"] == json!([1010, 0, 1002]))
         });
-        // The revoked store has not heard of its revocation.
-        let output = rehearsal.run_script("blindlist status --dir a/g1 a-store-2").expect_exit_code(1).stdout;
-        assert!(output.contains("would leave 1 ready stores"), "{output}");
+        // The revoked store has not heard of its revocation. The third one is not ready while it lags behind an update.
+        wait_until("only the third store counts", || {
+            let output = rehearsal.run_script("blindlist status --dir a/g1 a-store-2").expect_exit_code(1).stdout;
+            output.contains("would leave 1 ready stores")
+        });
         rehearsal.run_script("reload_nodes a a-worker-1").expect_exit_code(0);
         wait_until("a revoked node is neither ready nor safe to stop", || {
             // This copy of the site predates the revocation, so the cause is the node's own.
