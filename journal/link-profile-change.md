@@ -43,7 +43,7 @@ The real run had a Zen 4, build profile `dev`, 100,000 records, and the leader k
 `change_of_the_tick_leaves_no_due_slot_unsent` also bounds every gap of every client.
 A second run, with a worker, a frontend and a store killed during the drain, had 50 to 99.7%. Its generator was up to 3.6 s late on an overloaded host, and its misses coincide with that, so it says nothing about the product.
 Its repetition had 99.7, 107.3, 105.1, 105.4 and 102.3%, with 14 of 9,766 slots lost and the generator up to 0.3 s late. Three of 8,644 checks were refused with `service_full`, none of them of a harmless link.
-The three groups that serve during a drain had 96% of their leases taken, which is the likely cause. It was not examined.
+The three groups that serve during a drain had 96% of their leases taken, which was the first guess. It was not examined, and [another cause](#refusals-in-a-drain) is possible.
 
 **One group still skips slots.** Its last client hears of the drain after a tick and a deadline, and only then can the group restart, when the first clients' slots are already overdue. Clients without another group wait for their next tick as before.
 At a tick of 5 s, a response and a join fill the tick: a second checker had 97.2% of the due slots with two groups.
@@ -101,6 +101,18 @@ of the one in use, and closed the latter. It now compares the times of their han
 Restarting the links would have been simpler, but every ordinary rotation would then make all clients join at once. The fetch yields to versions, so operators that still offer the retired root's file stop nothing.
 
 **A malicious operator** now meets a change in one of five of its seeds, and has one more attack there: false listings of serials and draining groups.
+
+## Refusals in a drain
+
+An independent check changed the tick from 30 s to 36 s, with two groups of 3,545 leases and 3,008 clients. 27 slots were lost, 30 clients had no lease for up to 100 s, and 13 checks got `service_full`. Its repetition had none of that.
+
+1. The load generator stalled for 0.4 s at the end of the first drain. A client skips a tick that is 250 ms late, and those that had just moved had no batch yet.
+2. One tick later, near the end of the second drain, each frontend of the draining group found no batch for 27 requests. An address may place twice its *current* leases in a tick. The drain had removed four fifths of the generator's,
+   so its new sessions got one slot of each batch. A session without a batch loses its lease at its first miss.
+3. At its next tick such a client drew the new profile. It then counted the old group's refusal against the new profile's only group, took the service to be full, and backed off for one to two ticks.
+
+The record shows the stall, the counters and the times. The mechanism is from the code and the simulator, which refuses no client without the pause, or with an address for each client.
+`known_issue_refusal_by_a_draining_group_counts_as_a_full_service` reproduces it.
 
 ## Open
 

@@ -107,9 +107,12 @@ impl Cluster {
         }
         for host in nodes.len()..host_count {
             let shared = Rc::clone(&environment);
-            world.add_host(&[get_client_address(host, 1024)], move |context| {
-                shared.start_client(context).map_err(|error| error.to_string())
-            });
+            let address = if environment.parameters.has_shared_client_address {
+                get_client_address(0, 1024 + host as u16)
+            } else {
+                get_client_address(host, 1024)
+            };
+            world.add_host(&[address], move |context| shared.start_client(context).map_err(|error| error.to_string()));
         }
         // No fault and no checker applies to this host.
         if let Some((misbehavior, session_count)) = environment.parameters.misbehaving_sessions {

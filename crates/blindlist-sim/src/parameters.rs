@@ -18,6 +18,8 @@ pub struct Parameters {
     pub spec: DeploymentSpec,
     /// The number of clients.
     pub client_count: usize,
+    /// Whether all clients start with one IP address, as behind a NAT.
+    pub has_shared_client_address: bool,
     /// The share of each client's slots that its checks need. At 0 the clients are idle.
     pub load: f64,
     /// The probability that an update has records that do not fit the table, so that the publisher reseeds it.
@@ -87,6 +89,7 @@ impl Default for Parameters {
         Self {
             spec,
             client_count: 2,
+            has_shared_client_address: false,
             load: 0.2,
             reseed_probability: 0.0,
             resize_probability: 0.0,

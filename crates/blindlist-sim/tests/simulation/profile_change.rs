@@ -1,6 +1,6 @@
 //! Changes of the tick, the stripes and the depth of a running deployment, under every checker.
 
-use blindlist_client::CheckResult;
+use blindlist_client::{CheckResult, ProtectionCause};
 use blindlist_protocol::{
     ByteArray, KeyStatement, LinkProfiles, Operator, Party, ProfileChange, Role, SecretKey, Signed,
 };
@@ -122,6 +122,44 @@ fn change_of_the_tick_leaves_no_due_slot_unsent() -> TestResult {
         simulation.finish()?;
     }
     Ok(())
+}
+
+/// The clients share an address. Those that skip their first slot in the second group ask for a batch during its drain.
+/// The address then has so few leases that it exceeds its limit on new sessions, and the group refuses some of them.
+#[test]
+fn known_issue_refusal_by_a_draining_group_counts_as_a_full_service() -> TestResult {
+    let (tick, parties) = (30 * SECOND, [Party::A, Party::B]);
+    let mut parameters = Parameters::default();
+    parameters.use_fleet_links(tick.as_millis() as u32);
+    (parameters.client_count, parameters.has_shared_client_address, parameters.load) = (100, true, 0.0);
+    (parameters.spec.settings.groups_per_cell, parameters.spec.settings.leases_per_group) = (2, 400);
+    // Fewer batches meet this deadline, so that 100 clients suffice.
+    parameters.spec.generation.deadline_ms = 3000;
+    let mut simulation = Simulation::start(1, parameters)?;
+    let clients = simulation.cluster().list_clients();
+    // The frontends count new sessions in fixed periods of one tick. This offset puts most first slots into one period.
+    simulation.run_for(2 * tick + 12 * SECOND)?;
+    simulation.sign_profile_change(ProfileChange { request_interval_ms: Some(37_500), ..NEW_TICK }, 100);
+    simulation.run_for(2 * SECOND)?;
+    simulation.move_groups(&parties, 0, 1);
+    simulation.run_for(tick + SECOND)?;
+    simulation.run_with_fault(Fault::Hosts(clients.clone(), HostFault::Pause), 3 * SECOND)?;
+    simulation.move_groups(&parties, 1, 0);
+    simulation.run_for(2 * SECOND)?;
+    simulation.move_groups(&parties, 1, 1);
+    simulation.run_for(tick + 4 * SECOND)?;
+    let cluster = simulation.cluster();
+    let reports = cluster.list_role(Role::Frontend).into_iter().map(|host| cluster.get_frontend_status(host).unwrap());
+    assert_ne!(reports.map(|report| report.unscheduled_request_count).sum::<u64>(), 0, "no client was refused");
+    simulation.move_groups(&parties, 2, 0);
+    // A refused client moves at its next tick, and a join takes a few seconds.
+    simulation.run_for(tick + 5 * SECOND)?;
+    let statuses = Vec::from_iter(clients.iter().map(|&host| simulation.cluster().get_client_status(host).unwrap()));
+    let causes = statuses.iter().map(|status| status.protection.get_cause());
+    let full_count = causes.filter(|&cause| cause == Some(ProtectionCause::ServiceFull)).count();
+    let disconnected_count = statuses.iter().filter(|status| !status.is_connected).count();
+    assert!(full_count > 0, "full_count={full_count} disconnected_count={disconnected_count}");
+    simulation.finish()
 }
 
 #[test]
