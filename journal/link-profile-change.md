@@ -112,10 +112,12 @@ An independent check changed the tick from 30 s to 36 s, with two groups of 3,54
 3. At its next tick such a client drew the new profile. It then counted the old group's refusal against the new profile's only group, took the service to be full, and backed off for one to two ticks.
 
 The record shows the stall, the counters and the times. The mechanism is from the code and the simulator, which refuses no client without the pause, or with an address for each client.
-`known_issue_refusal_by_a_draining_group_counts_as_a_full_service` reproduces it.
+
+The third step is repaired: a refusal counts only if the client may still use that group. `refusal_by_a_draining_group_does_not_count_as_a_full_service` fails without that. No run of real processes has the repair.
 
 ## Open
 
+- A draining group can [refuse](#refusals-in-a-drain) clients of an address that had many leases. Each loses a slot, and moves a tick later.
 - With one group, checks that need a slot wait about two ticks longer. Once only one operator has restarted that group, they are refused until the other has too.
 - The second replacement of the table waits five ticks after the first, and so do publications.
 - Lanes between servers keep their size, so a table with both layouts takes longer to reach the workers than `plan` assumed.

@@ -369,8 +369,9 @@ impl OperatorLink {
         let is_group_silent = self.members.iter().all(|member| member.is_silent) && self.directory.groups.len() > 1;
         if self.has_left || is_group_silent && self.members.len() == 1 {
             // A group that is down may have room, so it does not count towards a full service.
-            self.full_group_count =
-                if self.leave_time.is_some() && !is_group_silent { self.full_group_count + 1 } else { 0 };
+            // Nor does a group without a `group_position`, since `is_service_full` counts those of `directory`.
+            let is_full = self.leave_time.is_some() && !is_group_silent && self.group_position.is_some();
+            self.full_group_count = if is_full { self.full_group_count + 1 } else { 0 };
             self.join_next_group(random);
         } else if self.update_trial(intent == Intent::Query, other_number, random) {
             self.leave_time = None;

@@ -127,7 +127,7 @@ fn change_of_the_tick_leaves_no_due_slot_unsent() -> TestResult {
 /// The clients share an address. Those that skip their first slot in the second group ask for a batch during its drain.
 /// The address then has so few leases that it exceeds its limit on new sessions, and the group refuses some of them.
 #[test]
-fn known_issue_refusal_by_a_draining_group_counts_as_a_full_service() -> TestResult {
+fn refusal_by_a_draining_group_does_not_count_as_a_full_service() -> TestResult {
     let (tick, parties) = (30 * SECOND, [Party::A, Party::B]);
     let mut parameters = Parameters::default();
     parameters.use_fleet_links(tick.as_millis() as u32);
@@ -158,7 +158,7 @@ fn known_issue_refusal_by_a_draining_group_counts_as_a_full_service() -> TestRes
     let causes = statuses.iter().map(|status| status.protection.get_cause());
     let full_count = causes.filter(|&cause| cause == Some(ProtectionCause::ServiceFull)).count();
     let disconnected_count = statuses.iter().filter(|status| !status.is_connected).count();
-    assert!(full_count > 0, "full_count={full_count} disconnected_count={disconnected_count}");
+    assert_eq!((full_count, disconnected_count), (0, 0));
     simulation.finish()
 }
 
