@@ -110,7 +110,7 @@ The kills of a store and a worker fell just after the command. Moving clients se
 
 | Severity | Finding | Cause |
 |---|---|---|
-| Medium | **`service_full` in a drain is not a lack of leases.** Each group had room for all clients. When the last old group of `real-tick` restarted, 30 of 3,008 clients had no lease for 55 to 95 s, 27 slots were lost, and 13 checks were refused. The second `tick-kills` had 19 such refusals, and the two other runs none. No harmless link was refused, and the phases kept their 99% | Open. A guess from the code: once the links are restricted to one group, one refusal makes the service full |
+| Medium | **`service_full` in a drain is not a lack of leases.** Each group had room for all clients. When the last old group of `real-tick` restarted, 30 of 3,008 clients had no lease for 55 to 95 s, 27 slots were lost, and 13 checks were refused. The second `tick-kills` had 19 such refusals, and the two other runs none. No harmless link was refused, and the phases kept their 99% | [Found, and in part repaired](link-profile-change.md#refusals-in-a-drain), after b6011df7 |
 | Low | 12 checks of the long detail were refused up to 2.3 s after the doubled timeout of 100 s | Open. Probably the expiry is noticed only with the tick's next exchange |
 | Low | `tick` had 97.6% instead of 99% | The known issue of short ticks |
 | Low | With 1% loss and one of three machines dead, **97.8 and 97.0%** were on time, where the scenario requires 98% | Half of the clients then have one frontend at a, so a slot needs five datagrams without a spare, two of them within the operator. That gives about 97.5%. The README's 99.4% does not carry over to so small a pool |

@@ -98,7 +98,8 @@ An earlier run found that the simulator's new attack `ListFalseProfiles` had no 
 ## After a run of 25 minutes
 
 On a Zen 4 with empty caches a run took 1,504 s, and `checks/portability` ran alone for the last 230 s. The figures below are from single runs on that CPU, at load averages of 50 to 400.
-**No whole run was timed with these changes, and 15 minutes are not reached.** The model gives 1,100 s, with guesses for `tests/workspace` and the simulator's tests.
+**15 minutes are not reached.** With these changes a clean clone with empty caches of releases took 1,028 s, with 16% steal time in one sample, and the model gives 1,100 s.
+That run lacked the planted bugs, which failed at once on an outdated pattern. All 53 were caught after its correction, and the other 491 jobs passed.
 
 | Change | Before | After |
 |---|---|---|
@@ -136,3 +137,15 @@ Afterwards the 130 cluster tests and the scenarios of `agent`, `keys` and `opera
 That run had a load average near 300, other processes on its CPUs, and twice its usual CPU time. The others missed 2 and 0. Overload is the likely cause, but is not established, and the scenario is unchanged.
 
 The alert scenario `ListFalseProfiles` proves nothing about its attack, since the testbed signs no link profiles. Its comment now says so, and the simulator's seeds cover the attack.
+
+### Saturated CPUs, and two cores
+
+The exclusive jobs but `checks/packaging` and `checks/portability` passed once more while a seed campaign took every idle cycle of their CPUs.
+
+The README's test command ran on two vCPUs at 278b9c2e, while the others were saturated. It used 68 CPU minutes, and **2 of 1,283 tests failed.** The tests of operations then ran again at 0b29c442, with 18% steal time, and another one failed.
+So no whole run on two cores has passed for this release.
+
+| Test | Failure | State |
+|---|---|---|
+| `added_cell_admits_…`, `machine_joins_and_leaves_a_pool_…` | 20 and 12 checks were refused by an operator | Other vCPUs had up to 64% steal time then, which is the inferred cause. Both are unchanged, and passed the second run and 12 repetitions |
+| `renewal_revocation_and_root_rotation_…` | One `status` counted no ready store where it expected one | The test was wrong: a store is briefly not ready while updates arrive. It now waits for that count, and every `status` must still refuse the stop. It passed eight repetitions |

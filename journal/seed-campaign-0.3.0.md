@@ -1,6 +1,31 @@
 # The seed campaign of 0.3.0
 
-The release was to pass 20,000 new seeds. **That was not reached: 2,811 ran,** on several commits, and one of them still fails. The campaign had six vCPUs at the lowest priority, beside builds and tests.
+The release was to pass 20,000 new seeds. **23,350 ran on its code: 23,345 passed, four showed an error of the simulator, and one still fails.** None had a wrong answer, a loss of data or a leak.
+
+## The campaign on the release
+
+Consecutive seeds from 60,000,000 ran on a Zen 4 at idle priority, most of them in profile `checked` with `-C target-cpu=native`. That took 20% less CPU time than `dev` for ten seeds, and another allocator gained nothing.
+The last two rows have the same product code. One later change of the client, for [refusals in a drain](link-profile-change.md#refusals-in-a-drain), has only the seeds of the test suite.
+
+| Commit | Seeds | Failed |
+|---|---|---|
+| 52e50f8b, 278b9c2e, 335bb997 and 5369b8a5 | 2,900 | 2 |
+| de7676d5 | 5,700 | 4 |
+| b6011df7 | 17,650 | 1 |
+
+| Seed | What happened | State |
+|---|---|---|
+| 60000653 | A delayed request of an abandoned session closed its successor | [Repaired](link-profile-change.md#later-repairs) |
+| 60001064 | A check ended with its most specific record during an outage | The [checker](client-queue.md) lacked that rule of the product |
+| 60005600, 60006886, 60007545, 60007729 | A store did not repair a corrupt file | The file was in `abandoned-before-*`, which no store reads. The simulator no longer waits for its repair, and all four pass |
+| 60023882 | Operator b was suspended for 16 s, and a frontend stopped responding to a client 0.8 s after it woke, under 40% loss | **Open,** with an expected-failure test. It also fails at 278b9c2e |
+
+The cause of the last one is not established. The frontend's leases fell from four to one in that second, so it probably resumed the responses of sessions that had expired during the suspend, and removed them
+in its next sweep, before the client's new session was admitted. Nothing on that path reads a lookup.
+
+## The earlier campaign
+
+It had 2,811 seeds on six vCPUs at the lowest priority, beside builds and tests.
 
 | Code | Seeds | Selection | Failed |
 |---|---|---|---|

@@ -91,6 +91,13 @@ fn new_link_profiles_stop_no_staged_resize() {
     assert_eq!(run_seed(334).unwrap().get_count("changes of the link profile"), 1);
 }
 
+/// Expected failure: a frontend wakes from a suspend of 16 s, and then stops responding to a client that it has heard.
+#[test]
+fn known_issue_frontend_interrupts_its_responses_after_a_long_suspend() {
+    let violation = run_seed(60_023_882).unwrap_err();
+    assert!(violation.message.contains("b-frontend-1 stopped responding"), "{violation:?}");
+}
+
 /// A store's file is corrupted after a restore has moved it out of the store's history.
 #[test]
 fn corrupt_file_of_an_abandoned_history_needs_no_repair() {
