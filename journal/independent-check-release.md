@@ -116,6 +116,21 @@ The kills of a store and a worker fell just after the command. Moving clients se
 | Low | With 1% loss and one of three machines dead, **97.8 and 97.0%** were on time, where the scenario requires 98% | Half of the clients then have one frontend at a, so a slot needs five datagrams without a spare, two of them within the operator. That gives about 97.5%. The README's 99.4% does not carry over to so small a pool |
 | Unknown | With 1% loss alone, **96.5%** and 99.85% were on time. `streams` had **97.4%** and 99.8%, and once 99.5% with two dead machines. Its responses came up to 0.5 s late, for busy and idle agents alike | Nearly all of these slots were `late`. The relay stalled 12 times for up to 0.4 s in each first run, and once or twice in the second, in the seconds of those misses, except for the 99.5%. So these runs **do not show 99.9%** over a delayed network |
 
+## The repetition on 735059e8
+
+That commit has the release's code, which differs from b6011df7 by one condition in the client. The same scripts ran once, with seed 3 and without `real-freeze`.
+**None of 222,290 checks had a wrong, stale or regressing answer, all 1,704 exports were whole, and the tests of hidden activity and lookups held. Its timing was much worse, and five promises were reported as broken.**
+
+| Promise | Result |
+|---|---|
+| on time | 12 of 84 phases missed their share, with 51 to 99.5%. In all but one the generator was 0.4 to 2.3 s late. The scenarios with the 30 s tick held |
+| client traffic | Three agents, two busy and one idle, sent at the pace of a join in `network` and `random`. Their logs show that UDP went unanswered and that they added streams, a documented exception that the verifier does not expect there |
+| streams | Intervals deviate for busy and idle agents, and one agent's requests too. A few segments have other sizes, probably those of a new connection |
+| fair | The deviation was 3.6 answers, where chance gives 2.4. Every session was served |
+| results | Seven refusals of the long detail came late, as before |
+
+Stalls of the host are the likely cause of the first four, but steal time was not recorded, and the run was not repeated. It therefore confirms the promises about answers and data, and not those about time.
+
 ## Not checked
 
 Real machines, lists above 2M records, a power loss that drops unsynced writes, key rotation, cells, erasure-coded profiles, and a malicious publisher or mirror.

@@ -99,7 +99,7 @@ An earlier run found that the simulator's new attack `ListFalseProfiles` had no 
 
 On a Zen 4 with empty caches a run took 1,504 s, and `checks/portability` ran alone for the last 230 s. The figures below are from single runs on that CPU, at load averages of 50 to 400.
 **15 minutes are not reached.** With these changes a clean clone with empty caches of releases took 1,028 s, with 16% steal time in one sample, and the model gives 1,100 s.
-That run lacked the planted bugs, which failed at once on an outdated pattern. All 53 were caught after its correction, and the other 491 jobs passed.
+That run lacked the planted bugs, which failed at once on an outdated pattern. All 53 were caught after its correction, and the other 491 jobs passed. At 735059e8 all 492 passed in 1,175 s, beside two builds at idle priority.
 
 | Change | Before | After |
 |---|---|---|
