@@ -41,7 +41,7 @@ class FeedServer:
                 if status != 304:
                     self.send_header("Content-Length", str(len(body or b"")))
                 self.end_headers()
-                self.wfile.write(body if status == 200 else b"")
+                self.wfile.write(body if body and status == 200 else b"")
 
             def log_message(self, format: str, *arguments: object) -> None:
                 pass
@@ -62,7 +62,9 @@ def format_download(name: str) -> list[str]:
 class MaintainedCluster(Cluster):
     """The tick is 0.5 s and the feeds are read every `poll_seconds`. All other settings are those of the profile."""
 
-    def __init__(self, *options: object, max_records: int = 4000, poll_seconds: int = 2, has_agent: bool = True) -> None:
+    def __init__(
+        self, *options: object, max_records: int = 4000, poll_seconds: int = 2, has_agent: bool = True
+    ) -> None:
         super().__init__()
         self.poll_seconds = poll_seconds
         self.feed_directories = {name: Path(f"feeds-{name}").absolute() for name in PUBLISHERS}
