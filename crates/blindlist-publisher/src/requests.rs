@@ -92,7 +92,7 @@ impl RequestHandler {
     }
 
     fn run_command(&self, command: Command, context: EditContext) -> Result<Value, Failure> {
-        let create_context = |dry_run| EditContext { dry_run, ..context };
+        let create_context = |dry_run| EditContext { dry_run, ..context.clone() };
         Ok(match command {
             Command::Allow { urls, dry_run, lifetime_seconds } => {
                 let arguments = urls.clone();
@@ -127,7 +127,10 @@ impl RequestHandler {
                 let geometry =
                     max_records.map(Geometry::new).transpose().map_err(|error| Failure::Refused(error.to_string()))?;
                 let mode = if dry_run { RequestMode::DryRun } else { RequestMode::Write };
-                json!(self.submitter.run_request(blindlist_server::Request::new_resize(geometry, mode))?)
+                json!(
+                    self.submitter
+                        .run_request(blindlist_server::Request::new_resize(geometry, mode), context.is_current)?
+                )
             }
             Command::GetTableSize => json!(self.submitter.read_table_size()?),
             Command::GetAllowlist => json!(self.editor.query_list(|sources| Ok(sources.list_allowlist()))?),

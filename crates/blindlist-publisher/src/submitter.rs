@@ -8,13 +8,13 @@ use std::time::{Duration, UNIX_EPOCH};
 use blindlist_api::publisher_api::TableSize;
 use blindlist_runtime::lock;
 use blindlist_server::{Edit, PublishError, Publisher, Request, RequestMode};
-use blindlist_sources::{Failure, Planner, Query, Update, VersionWriter};
+use blindlist_sources::{Failure, IsCurrent, Planner, Query, Update, VersionWriter};
 
 /// Setting the value wakes the waiting thread, and neither blocks nor spins.
 type ResultSlot = Arc<OnceLock<Result<u64, Failure>>>;
 
 enum Submission {
-    Request(Request, ResultSlot),
+    Request(Request, IsCurrent, ResultSlot),
     Query(Query),
 }
 
@@ -24,6 +24,7 @@ fn convert_error(error: PublishError) -> Failure {
         | PublishError::SeedRequired
         | PublishError::HistoryConflict(_)
         | PublishError::CorruptMemory
+        | PublishError::Withdrawn
         | PublishError::QueueFull { .. } => Failure::Unavailable(error.to_string()),
         _ => Failure::Refused(error.to_string()),
     }
@@ -67,12 +68,17 @@ impl Submitter {
             }
             for submission in queue.try_lock().map(|mut queue| mem::take(&mut *queue)).unwrap_or_default() {
                 match submission {
-                    Submission::Request(request, slot) => pending.push((publisher.submit_request(request), slot)),
+                    Submission::Request(request, is_current, slot) => {
+                        pending.push((publisher.submit_request(request), is_current, slot))
+                    }
                     Submission::Query(query) => publisher.submit_query(query),
                 }
             }
+            for (id, ..) in pending.iter().filter(|(_, is_current, _)| !is_current()) {
+                publisher.withdraw_request(*id);
+            }
             while let Some((id, result)) = publisher.poll_outcome() {
-                if let Some((_, slot)) = pending.extract_if(.., |(pending_id, _)| *pending_id == id).next() {
+                if let Some((.., slot)) = pending.extract_if(.., |(pending_id, ..)| *pending_id == id).next() {
                     slot.get_or_init(|| result.map(|outcome| outcome.version).map_err(convert_error));
                 }
             }
@@ -81,9 +87,11 @@ impl Submitter {
     }
 
     /// Returns the version that `request` has saved, or in a dry run the one that it was checked against.
-    pub fn run_request(&self, request: Request) -> Result<u64, Failure> {
+    ///
+    /// A request that has not started is withdrawn once `is_current` returns `false`.
+    pub fn run_request(&self, request: Request, is_current: IsCurrent) -> Result<u64, Failure> {
         let slot = ResultSlot::default();
-        self.push_submission(Submission::Request(request, Arc::clone(&slot)));
+        self.push_submission(Submission::Request(request, is_current, Arc::clone(&slot)));
         slot.wait().clone()
     }
 
@@ -120,7 +128,7 @@ impl Submitter {
 }
 
 impl VersionWriter for Submitter {
-    fn write_version(&self, planner: Planner, dry_run: bool) -> Result<u64, Failure> {
+    fn write_version(&self, planner: Planner, dry_run: bool, is_current: IsCurrent) -> Result<u64, Failure> {
         let _guard = dry_run.then(|| lock(&self.dry_run_lock));
         let request = Request {
             planner: Box::new(move |table, metadata| {
@@ -129,7 +137,7 @@ impl VersionWriter for Submitter {
             }),
             mode: if dry_run { RequestMode::DryRun } else { RequestMode::Write },
         };
-        let version = self.run_request(request)?;
+        let version = self.run_request(request, is_current)?;
         if version > 0 {
             self.remove_new_list_marker();
         }

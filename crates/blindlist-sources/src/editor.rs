@@ -1,5 +1,6 @@
 //! Runs operations on the [`Sources`] of the newest saved version, and puts all that are queued into one version.
 
+use std::iter::once;
 use std::sync::mpsc::{self, Receiver, Sender};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, UNIX_EPOCH};
@@ -61,11 +62,16 @@ pub type Planner = Box<dyn FnOnce(&Table, &Metadata) -> Result<Update, String> +
 /// Reads the newest saved version, in the form that [`Sources::open`] takes.
 pub type Query = Box<dyn FnOnce(&Table, Option<&Applied>, &Metadata) + Send>;
 
+/// Returns whether the requester of an edit still waits for it. It must not block.
+pub type IsCurrent = Arc<dyn Fn() -> bool + Send + Sync>;
+
 /// The node that holds the list and saves versions.
 pub trait VersionWriter: Send + Sync {
     /// Runs `planner` when the next version starts, and returns its number once it is saved. A dry run returns the
     /// number of the version that `planner` has read.
-    fn write_version(&self, planner: Planner, dry_run: bool) -> Result<u64, Failure>;
+    ///
+    /// It may fail without running `planner` once `is_current` returns `false`.
+    fn write_version(&self, planner: Planner, dry_run: bool, is_current: IsCurrent) -> Result<u64, Failure>;
 
     /// Runs `query` without waiting for a version that is being saved, or drops it.
     fn submit_query(&self, query: Query);
@@ -88,7 +94,7 @@ pub struct EditContext {
     /// Reports the effect without writing a version.
     pub dry_run: bool,
     /// An edit has no effect if this returns `false` when its version starts.
-    pub is_current: Arc<dyn Fn() -> bool + Send + Sync>,
+    pub is_current: IsCurrent,
     /// Is saved with the edit.
     pub audit_note: Option<AuditNote>,
 }
@@ -112,33 +118,36 @@ type QueuedEdit = Box<dyn FnOnce(&mut Result<Sources<'_>, Failure>) -> Option<Ve
 pub struct ListEditor {
     writer: Arc<dyn VersionWriter>,
     popular_hosts: SharedHosts,
-    queue: Sender<QueuedEdit>,
+    queue: Sender<(QueuedEdit, IsCurrent)>,
 }
 
-/// Writes one version with the edits that `take_edits` returns when it starts.
+/// Writes one version with `first_edit`, and the edits that `take_later_edits` returns when it starts.
 fn write_edits(
     writer: &Arc<dyn VersionWriter>,
     popular_hosts: &SharedHosts,
     dry_run: bool,
-    take_edits: impl FnOnce() -> Vec<QueuedEdit> + Send + 'static,
+    (first_edit, is_current): (QueuedEdit, IsCurrent),
+    take_later_edits: impl FnOnce() -> Vec<QueuedEdit> + Send + 'static,
 ) {
     let ((requester_sender, requesters), popular_hosts) = (mpsc::channel(), Arc::clone(popular_hosts));
-    let (clock, unstarted) = (Arc::clone(writer), Arc::new(Mutex::new(Some(take_edits))));
+    let (clock, unstarted) = (Arc::clone(writer), Arc::new(Mutex::new(Some((first_edit, take_later_edits)))));
     let planned = Arc::clone(&unstarted);
     let planner: Planner = Box::new(move |table, metadata| {
         let popular_hosts = Arc::clone(&lock(&popular_hosts));
         let mut sources =
             Sources::open(table, None, metadata, &popular_hosts, clock.read_unix_seconds()).map_err(Failure::from);
-        let edits = lock(&planned).take().map(|take_edits| take_edits()).unwrap_or_default();
-        let requesters: Vec<_> = edits.into_iter().filter_map(|edit| edit(&mut sources)).collect();
+        let edits = lock(&planned).take().into_iter().flat_map(|(first, take_later)| once(first).chain(take_later()));
+        let requesters: Vec<_> = edits.filter_map(|edit| edit(&mut sources)).collect();
         let sources = sources.ok().filter(|_| !requesters.is_empty()).ok_or("every edit is refused")?;
         let _ = requester_sender.send(requesters);
         Ok(sources.into_update())
     });
-    let result = writer.write_version(planner, dry_run);
+    let result = writer.write_version(planner, dry_run, Arc::clone(&is_current));
     // The node has refused the request without running the planner.
-    if let (Err(failure), Some(take_edits)) = (&result, lock(&unstarted).take()) {
-        take_edits().into_iter().for_each(|edit| drop(edit(&mut Err(failure.clone()))));
+    if let (Err(failure), Some((first_edit, take_later_edits))) = (&result, lock(&unstarted).take()) {
+        // The withdrawal of the first edit does not concern the later ones.
+        let later_edits = if is_current() { take_later_edits() } else { Vec::new() };
+        once(first_edit).chain(later_edits).for_each(|edit| drop(edit(&mut Err(failure.clone()))));
     }
     for requester in requesters.try_iter().flatten() {
         let _ = requester.send(result.clone());
@@ -150,15 +159,15 @@ impl ListEditor {
     pub fn new(writer: Arc<dyn VersionWriter>, popular_hosts: PopularHosts) -> (Self, impl FnOnce() + Send) {
         let ((queue, receiver), popular_hosts) = (mpsc::channel(), Arc::new(Mutex::new(Arc::new(popular_hosts))));
         let editor = Self { writer: Arc::clone(&writer), popular_hosts: Arc::clone(&popular_hosts), queue };
-        let receiver: Arc<Mutex<Receiver<QueuedEdit>>> = Arc::new(Mutex::new(receiver));
+        let receiver: Arc<Mutex<Receiver<(QueuedEdit, IsCurrent)>>> = Arc::new(Mutex::new(receiver));
         (editor, move || {
             let wait_for_edit = || lock(&receiver).recv();
             while let Ok(first_edit) = wait_for_edit() {
                 let receiver = Arc::clone(&receiver);
-                write_edits(&writer, &popular_hosts, false, move || {
+                write_edits(&writer, &popular_hosts, false, first_edit, move || {
                     // If the version has been interrupted already, `wait_for_edit` holds the lock until the next edit.
                     let receiver = receiver.try_lock();
-                    [first_edit].into_iter().chain(receiver.iter().flat_map(|receiver| receiver.try_iter())).collect()
+                    receiver.iter().flat_map(|receiver| receiver.try_iter()).map(|(edit, _)| edit).collect()
                 });
             }
         })
@@ -209,8 +218,9 @@ impl ListEditor {
         EditContext { dry_run, is_current, audit_note }: EditContext,
         operation: impl FnOnce(&Sources<'_>) -> Result<(Update, T), SourceError> + Send + 'static,
     ) -> Result<(PublishReport, T), Failure> {
+        let is_awaited = Arc::clone(&is_current);
         let apply_operation = move |sources: &mut Sources<'_>| {
-            if !is_current() {
+            if !is_awaited() {
                 return Err(Failure::Unavailable("the request was withdrawn".into()));
             }
             let (counts, value) = sources.apply_operation(|sources| {
@@ -228,10 +238,10 @@ impl ListEditor {
             version_sender
         });
         if dry_run {
-            write_edits(&self.writer, &self.popular_hosts, true, || vec![edit]);
+            write_edits(&self.writer, &self.popular_hosts, true, (edit, is_current), Vec::new);
         } else {
             // A failure drops the edit, which ends the wait below.
-            let _ = self.queue.send(edit);
+            let _ = self.queue.send((edit, is_current));
         }
         let (ChangeCounts { added, changed, removed }, record_count, value) = result.recv()??;
         Ok((PublishReport { version: version.recv()??, added, changed, removed, record_count }, value))

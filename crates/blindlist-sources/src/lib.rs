@@ -42,7 +42,7 @@ pub use allowlist::list_exempt_hashes;
 pub use audit::{AuditEvent, AuditNote};
 pub use catalog::{HeldEntry, HoldCause};
 pub use contents::Contents;
-pub use editor::{EditContext, Failure, ListEditor, Planner, PublishReport, Query, VersionWriter};
+pub use editor::{EditContext, Failure, IsCurrent, ListEditor, Planner, PublishReport, Query, VersionWriter};
 pub use entry::Override;
 pub use exceptions::create_exception;
 pub use feed_directory::{FeedDirectory, FileTiming};

@@ -135,6 +135,9 @@ pub enum PublishError {
     /// The publisher has found a fault in its memory, and loads its list again. Submitting the publication again is harmless.
     #[error("the list in the publisher's memory was corrupt and is being loaded again; repeat the publication")]
     CorruptMemory,
+    /// The requester no longer waits, and the request has not started.
+    #[error("the request was withdrawn")]
+    Withdrawn,
     /// The publisher lost its epoch. Submitting the publication again is harmless.
     #[error("a publisher with a higher epoch interrupted the publication, which may or may not have been saved")]
     Interrupted,

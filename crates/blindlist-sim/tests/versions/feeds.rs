@@ -12,7 +12,7 @@ use blindlist_publisher::{RequestHandler, Submitter};
 use blindlist_runtime::{Random, SeededRandom};
 use blindlist_server::Publisher;
 use blindlist_sources::{
-    EditContext, Failure, FeedDirectory, FeedWatcher, FileTiming, ListEditor, Planner, PopularHosts, Query,
+    EditContext, Failure, FeedDirectory, FeedWatcher, FileTiming, IsCurrent, ListEditor, Planner, PopularHosts, Query,
     VersionWriter,
 };
 use blindlist_url::hash_expression;
@@ -25,8 +25,8 @@ use crate::election::{PUBLISHERS, start_followers, start_with_standbys};
 struct ObservedWriter(Arc<Submitter>, mpsc::Sender<Query>);
 
 impl VersionWriter for ObservedWriter {
-    fn write_version(&self, planner: Planner, dry_run: bool) -> Result<u64, Failure> {
-        self.0.write_version(planner, dry_run)
+    fn write_version(&self, planner: Planner, dry_run: bool, is_current: IsCurrent) -> Result<u64, Failure> {
+        self.0.write_version(planner, dry_run, is_current)
     }
 
     fn submit_query(&self, query: Query) {
@@ -294,5 +294,29 @@ fn standby_imports_the_feed_while_the_leaders_disk_or_feed_directory_stalls() {
         feeds.poll_publishers(&[1]);
         assert_eq!(feeds.list_revisions(), [1]);
         assert!(!feeds.cluster.run_until(60 * SECOND, |cluster| cluster.list_leaders() != [PUBLISHERS[1]]));
+    }
+}
+
+#[test]
+fn command_that_lapses_at_an_isolated_standby_changes_nothing_and_deposes_no_leader() {
+    let resize = Command::Resize { max_records: Some(1000), dry_run: false };
+    for command in [resize, Command::Freeze { is_frozen: true, dry_run: false }] {
+        let mut feeds = FeedCluster::start(11);
+        let number = feeds.cluster.get_newest_number();
+        feeds.cluster.world.partition_both_ways(&PUBLISHERS[1..2], &STORES);
+        feeds.cluster.run_for(2 * SECOND);
+        let (handler, connection) = (Arc::clone(&feeds.processes[1].handler), Arc::new(()));
+        let requester = Arc::downgrade(&connection);
+        let context = EditContext { is_current: Arc::new(move || requester.strong_count() > 0), ..Default::default() };
+        let thread = thread::spawn(move || handler.handle_request(Request::Command(command), context));
+        while !feeds.exchange_requests(1) {
+            thread::yield_now();
+        }
+        drop(connection);
+        assert!(!feeds.exchange_requests(1), "the request is still queued");
+        assert!(matches!(thread.join().unwrap(), Response::Unavailable(_)));
+        feeds.cluster.world.heal_partitions();
+        feeds.cluster.run_for(20 * SECOND);
+        assert_eq!((feeds.get_leader(), feeds.cluster.get_newest_number()), (0, number));
     }
 }

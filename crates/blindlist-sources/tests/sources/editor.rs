@@ -5,7 +5,9 @@ use std::thread;
 use std::time::Duration;
 
 use blindlist_feed::ImportMode;
-use blindlist_sources::{EditContext, Failure, ListEditor, ManualMode, Planner, Query, Update, VersionWriter};
+use blindlist_sources::{
+    EditContext, Failure, IsCurrent, ListEditor, ManualMode, Planner, Query, Update, VersionWriter,
+};
 use blindlist_table::{Geometry, Metadata, Table};
 
 use crate::harness::{Publisher, create_options, format_hosts, import_text};
@@ -47,7 +49,7 @@ fn queued_edits_share_one_version_and_fail_alone() {
 struct InterruptedWriter(mpsc::Sender<Planner>);
 
 impl VersionWriter for InterruptedWriter {
-    fn write_version(&self, planner: Planner, _: bool) -> Result<u64, Failure> {
+    fn write_version(&self, planner: Planner, _: bool, _: IsCurrent) -> Result<u64, Failure> {
         self.0.send(planner).unwrap();
         Err(Failure::Unavailable("interrupted".into()))
     }
@@ -73,4 +75,47 @@ fn planner_of_an_interrupted_version_does_not_wait_for_the_next_edit() {
         planner(&Table::new(Geometry::new(10).unwrap(), [0; 32]), &Metadata::default())
     });
     assert!(matches!(results.recv_timeout(Duration::from_secs(20)), Ok(Err(Failure::Unavailable(_)))));
+}
+
+/// Fails the first request once the test has withdrawn it, and runs the planners of the others.
+struct WithdrawingWriter(mpsc::Sender<()>);
+
+impl VersionWriter for WithdrawingWriter {
+    fn write_version(&self, planner: Planner, _: bool, is_current: IsCurrent) -> Result<u64, Failure> {
+        if self.0.send(()).is_err() {
+            let table = Table::new(Geometry::new(10).unwrap(), [0; 32]);
+            return planner(&table, &Metadata::default()).map(|_| 1).map_err(Failure::Refused);
+        }
+        while is_current() {
+            thread::sleep(Duration::from_millis(1));
+        }
+        Err(Failure::Unavailable("withdrawn".into()))
+    }
+
+    fn submit_query(&self, _: Query) {}
+
+    fn get_term_start(&self) -> Option<Duration> {
+        None
+    }
+}
+
+#[test]
+fn withdrawal_of_an_edit_does_not_fail_those_behind_it() {
+    let ((start_sender, starts), connection) = (mpsc::channel(), Arc::new(()));
+    let (editor, write_versions) = ListEditor::new(Arc::new(WithdrawingWriter(start_sender)), Default::default());
+    thread::spawn(write_versions);
+    let spawn_edit = |context| {
+        let editor = editor.clone();
+        thread::spawn(move || editor.edit_list(context, |_| Ok((Update::default(), ()))).is_ok())
+    };
+    let requester = Arc::downgrade(&connection);
+    let first =
+        spawn_edit(EditContext { is_current: Arc::new(move || requester.strong_count() > 0), ..Default::default() });
+    starts.recv().unwrap();
+    drop(starts);
+    let second = spawn_edit(EditContext::default());
+    // The result is the same if the second edit is not queued yet.
+    thread::sleep(Duration::from_millis(100));
+    drop(connection);
+    assert_eq!([first, second].map(|thread| thread.join().unwrap()), [false, true]);
 }

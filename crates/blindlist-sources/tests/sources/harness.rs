@@ -11,9 +11,9 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use blindlist_feed::{Import, ImportError, ImportMode, ImportOptions, import_readers};
 use blindlist_sources::{
-    Contents, EditContext, Failure, FeedDirectory, FeedWatcher, FileTiming, ListEditor, ManualMode, ManualOptions,
-    Planner, PopularHosts, PublishReport, Query, RollbackReport, RollbackTarget, SourceError, Sources, Update,
-    VersionWriter, create_first_list,
+    Contents, EditContext, Failure, FeedDirectory, FeedWatcher, FileTiming, IsCurrent, ListEditor, ManualMode,
+    ManualOptions, Planner, PopularHosts, PublishReport, Query, RollbackReport, RollbackTarget, SourceError, Sources,
+    Update, VersionWriter, create_first_list,
 };
 use blindlist_table::{Change, Geometry, Metadata, Record, RecordKind, Seed, Table};
 use blindlist_url::hash_expression;
@@ -32,7 +32,7 @@ pub struct Version {
 pub struct MemoryWriter(pub Mutex<Version>, AtomicU64, pub Mutex<Option<Duration>>);
 
 impl VersionWriter for MemoryWriter {
-    fn write_version(&self, planner: Planner, dry_run: bool) -> Result<u64, Failure> {
+    fn write_version(&self, planner: Planner, dry_run: bool, _: IsCurrent) -> Result<u64, Failure> {
         let Version { number, table, metadata } = &mut *self.0.lock().unwrap();
         let update = planner(table, metadata).map_err(Failure::Refused)?;
         if !dry_run {

@@ -8,7 +8,7 @@ use std::os::unix::fs::PermissionsExt;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use blindlist_sources::{EditContext, Failure, FeedWatcher, ListEditor, Planner, Query, VersionWriter};
+use blindlist_sources::{EditContext, Failure, FeedWatcher, IsCurrent, ListEditor, Planner, Query, VersionWriter};
 use proptest::collection::vec;
 use proptest::prelude::*;
 
@@ -30,11 +30,11 @@ struct HostWriter {
 }
 
 impl VersionWriter for HostWriter {
-    fn write_version(&self, planner: Planner, dry_run: bool) -> Result<u64, Failure> {
+    fn write_version(&self, planner: Planner, dry_run: bool, is_current: IsCurrent) -> Result<u64, Failure> {
         if self.get_term_start().is_none() {
             *self.term.lock().unwrap() = (self.host_index, advance_file_clock());
         }
-        self.writer.write_version(planner, dry_run)
+        self.writer.write_version(planner, dry_run, is_current)
     }
 
     fn submit_query(&self, query: Query) {
