@@ -146,6 +146,9 @@ pub struct Ending {
     pub has_trailer: bool,
     /// Whether the file is a known export without its trailer, or a TAXII page that states that more follow.
     pub lacks_trailer: bool,
+    /// Whether it is such a page.
+    #[serde(default)]
+    pub has_more_pages: bool,
     /// Whether the file is one JSON document that holds the whole list.
     pub is_json_document: bool,
     /// Whether only whitespace follows the last line terminator.

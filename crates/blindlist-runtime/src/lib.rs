@@ -19,6 +19,8 @@ mod executor;
 #[cfg(feature = "server")]
 mod file_disk;
 mod file_replacement;
+#[cfg(feature = "http")]
+mod http_proxy;
 mod mutex;
 mod node;
 #[cfg(feature = "system")]
@@ -40,6 +42,8 @@ mod time;
 pub use disk::{Bytes, Disk};
 pub use executor::{Executor, InlineExecutor, Job, Task};
 pub use file_replacement::replace_file_with;
+#[cfg(feature = "http")]
+pub use http_proxy::{find_stream_proxy, follow_redirects, select_proxy};
 pub use mutex::{lock, try_lock};
 pub use node::{
     DatagramJob, ExitReason, MAX_DATAGRAM_SIZE, Node, ReceivedDatagram, SocketIndex, Transmit, get_subscriber_prefix,

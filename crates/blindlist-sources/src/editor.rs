@@ -3,7 +3,7 @@
 use std::iter::once;
 use std::sync::mpsc::{self, Receiver, Sender};
 use std::sync::{Arc, Mutex};
-use std::time::{Duration, UNIX_EPOCH};
+use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use blindlist_runtime::lock;
 use blindlist_table::{Applied, ChangeCounts, Metadata, Table};
@@ -85,6 +85,11 @@ pub trait VersionWriter: Send + Sync {
     /// Returns the time of an operation that starts now.
     fn read_unix_seconds(&self) -> u64 {
         UNIX_EPOCH.elapsed().unwrap_or_default().as_secs()
+    }
+
+    /// Returns the time by which intervals are measured.
+    fn read_monotonic_time(&self) -> Instant {
+        Instant::now()
     }
 }
 
@@ -192,8 +197,8 @@ impl ListEditor {
         EditContext { is_current: Arc::new(move || writer.get_term_start() == term_start), ..EditContext::default() }
     }
 
-    pub(crate) fn read_unix_seconds(&self) -> u64 {
-        self.writer.read_unix_seconds()
+    pub(crate) fn read_monotonic_time(&self) -> Instant {
+        self.writer.read_monotonic_time()
     }
 
     /// Saves the update that `operation` returns, and passes its other result on. Fails while the list is frozen.

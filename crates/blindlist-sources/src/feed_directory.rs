@@ -3,12 +3,13 @@
 use std::collections::BTreeMap;
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::{Duration, Instant, UNIX_EPOCH};
 use std::{fs, io};
 
 use blindlist_feed::{ImportOptions, RefusalReason, import_files};
 
-use crate::download::{Downloader, compute_url_digest};
+use crate::download::{DownloadSettings, Downloader, compute_url_digest};
 use crate::feed_files::{DirectoryListing, FeedFile, SETTINGS_FILE_NAME, is_feed_name};
 use crate::feed_settings::{WatchedSettings, create_settings_error, parse_settings};
 use crate::feed_state::ImportStamp;
@@ -16,7 +17,7 @@ use crate::file_access::FileAccess;
 use crate::{Contents, ParsedFile};
 
 /// Raising it makes publishers parse every file again, after a change to what an import yields.
-const IMPORT_REVISION: u32 = 5;
+const IMPORT_REVISION: u32 = 6;
 /// In the publisher's data directory.
 const DOWNLOAD_DIRECTORY_NAME: &str = "downloads";
 const MAX_LOGGED_ENTRIES: usize = 20;
@@ -55,7 +56,7 @@ pub struct FeedDirectory {
     format_1_state: String,
     timing: FileTiming,
     access: FileAccess,
-    downloader: Downloader,
+    pub(crate) downloader: Arc<Downloader>,
 }
 
 impl FeedDirectory {
@@ -68,7 +69,7 @@ impl FeedDirectory {
         timing: FileTiming,
     ) -> Self {
         let format_1_state = fs::read_to_string(data_directory.join(FORMAT_1_STATE_FILE_NAME)).unwrap_or_default();
-        let downloader = Downloader::new(data_directory.join(DOWNLOAD_DIRECTORY_NAME));
+        let downloader = Arc::new(Downloader::new(data_directory.join(DOWNLOAD_DIRECTORY_NAME)));
         Self { path, options, publisher_id, format_1_state, timing, access: FileAccess::default(), downloader }
     }
 
@@ -112,34 +113,29 @@ impl FeedDirectory {
         Ok(DirectoryListing { files, settings, ..DirectoryListing::default() })
     }
 
-    /// Downloads the feeds that are due, and returns whether there was one.
-    pub(crate) fn download_feeds(&self, term_start: Option<Duration>, unix_seconds: u64) -> io::Result<bool> {
-        let Some((_, text)) = self.list_files()?.settings else { return Ok(false) };
+    /// Returns the downloads of this host's settings, by the digest of their URL.
+    pub(crate) fn list_downloads(&self) -> io::Result<BTreeMap<String, DownloadSettings>> {
+        let (_, text) = self.list_files()?.settings.ok_or(io::ErrorKind::NotFound)?;
         let get_download = |(name, settings): (String, io::Result<WatchedSettings>)| {
             settings.ok()?.download.map(|download| (compute_url_digest(&name, &download.url), download))
         };
-        Ok(self.downloader.run_downloads(
-            &parse_settings(&text)?.into_iter().filter_map(get_download).collect(),
-            term_start,
-            unix_seconds,
-        ))
+        Ok(parse_settings(&text)?.into_iter().filter_map(get_download).collect())
     }
 
-    /// Adds the file of each of `feeds` that has a URL to `listing`, and declares the whole ones complete. A file is
-    /// initial until its server has answered in the term of `term_start`. Returns the faults of the failed downloads.
+    /// Adds the file of each of `feeds` that has a URL to `listing`. A file is initial until its server has answered in
+    /// the term of `term_start`. Returns the faults of the failed downloads.
     pub(crate) fn add_downloads(
         &self,
         listing: &mut DirectoryListing,
-        feeds: &mut BTreeMap<String, io::Result<WatchedSettings>>,
+        feeds: &BTreeMap<String, io::Result<WatchedSettings>>,
         term_start: Option<Duration>,
     ) -> BTreeMap<String, String> {
         let mut faults = BTreeMap::new();
-        for (name, settings) in feeds.iter_mut().filter_map(|(name, settings)| Some((name, settings.as_mut().ok()?))) {
+        for (name, settings) in feeds.iter().filter_map(|(name, settings)| Some((name, settings.as_ref().ok()?))) {
             let Some(download) = &settings.download else { continue };
             let (path, state) = self.downloader.find_download(&download.url);
-            faults.extend(
-                state.error.map(|error| (name.clone(), format!("unreachable: its download has failed: {error}"))),
-            );
+            let error = state.describe_error(download.timeout);
+            faults.extend(error.map(|error| (name.clone(), format!("unreachable: its download has failed: {error}"))));
             let file = if listing.files.contains_key(name) {
                 Err(io::Error::other("it has both a `url` and a file in feed_directory; remove one"))
             } else {
@@ -149,9 +145,7 @@ impl FeedDirectory {
                     file.ok().flatten().ok_or(io::Error::other("this publisher has not downloaded it yet"))
                 })
             };
-            // A download may have replaced the file since `state` was written.
-            settings.rules.is_complete |=
-                state.whole_file.is_some_and(|whole| file.as_ref().is_ok_and(|file| *file == whole));
+            let file = file.map(|file| FeedFile { transfer: state.get_transfer(&file), ..file });
             listing.files.insert(name.clone(), file);
             listing
                 .initial_names
@@ -169,6 +163,7 @@ impl FeedDirectory {
             self.options.allow_public_suffixes,
             self.publisher_id,
             file.identity,
+            file.transfer,
             settings,
         );
         blake3::hash(format!("{inputs:?}").as_bytes()).to_string()
@@ -231,6 +226,7 @@ impl FeedDirectory {
             fingerprint: self.compute_fingerprint(file, settings),
             stamp: self.create_stamp(file),
             rules: settings.rules,
+            transfer: file.transfer,
             ending: summary.ending.clone(),
             cancelled_count: summary.cancelled_count,
             columns: summary.columns.as_ref().map(ToString::to_string),

@@ -1,6 +1,7 @@
 //! The files of a watched feed directory.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::io::Read;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -10,6 +11,22 @@ use crate::feed_state::{FileIdentity, FileTime};
 
 /// The file of the directory that has the settings of each feed.
 pub(crate) const SETTINGS_FILE_NAME: &str = "feeds.toml";
+const DIGEST_READ_BYTES: u64 = 1 << 20;
+
+/// What is known of the transfer of a file. Whether the source has sent its whole feed is a separate fact.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) enum Transfer {
+    /// It is a watched file, or two successive responses without a marked end have had its bytes.
+    #[default]
+    Unknown,
+    /// Its response has marked its end, so all bytes have arrived.
+    Whole,
+    /// Its response has ended with its connection, as an interrupted one does.
+    Unconfirmed,
+}
+
+/// The digest of a file's bytes.
+pub(crate) type FileDigest = [u8; 8];
 
 /// A file as it was at one time.
 #[derive(Clone, PartialEq, Eq)]
@@ -17,6 +34,7 @@ pub(crate) struct FeedFile {
     pub path: PathBuf,
     pub identity: FileIdentity,
     pub modification_time: FileTime,
+    pub transfer: Transfer,
 }
 
 impl FeedFile {
@@ -34,7 +52,16 @@ impl FeedFile {
 
     /// Returns whether its path still has this file.
     pub fn is_unchanged(&self) -> bool {
-        Self::inspect(&self.path).ok().flatten().as_ref() == Some(self)
+        Self::inspect(&self.path).ok().flatten().is_some_and(|file| file.identity == self.identity)
+    }
+
+    /// Reads the present file of its path, and reports the size of each read.
+    pub fn compute_digest(&self, report_progress: &dyn Fn(u64)) -> io::Result<FileDigest> {
+        let (file, mut hasher) = (fs::File::open(&self.path)?, blake3::Hasher::new());
+        while let byte_count @ 1.. = io::copy(&mut (&file).take(DIGEST_READ_BYTES), &mut hasher)? {
+            report_progress(byte_count);
+        }
+        Ok(*hasher.finalize().as_bytes().first_chunk().expect("a hash is longer than a FileDigest"))
     }
 
     /// Returns whether the file was last changed, moved or copied before the Unix time `time`.
@@ -45,7 +72,8 @@ impl FeedFile {
 
     pub fn from_metadata(path: &Path, metadata: &fs::Metadata) -> Self {
         let identity = (metadata.ino(), metadata.len(), (metadata.ctime(), metadata.ctime_nsec()));
-        Self { path: path.to_owned(), identity, modification_time: (metadata.mtime(), metadata.mtime_nsec()) }
+        let modification_time = (metadata.mtime(), metadata.mtime_nsec());
+        Self { path: path.to_owned(), identity, modification_time, transfer: Transfer::Unknown }
     }
 }
 

@@ -6,6 +6,7 @@ use std::time::{Duration, UNIX_EPOCH};
 use blindlist_feed::Ending;
 
 use crate::Hash;
+use crate::feed_files::Transfer;
 use crate::feed_state::{AppliedFile, DelayedChanges, FeedState, FileTime, ImportStamp};
 use crate::guard::{FEW_ENTRIES, SizeChange, has_end_marker};
 
@@ -17,6 +18,8 @@ const WINDOW_FALL_DIVISOR: u64 = 10;
 const MAX_DELAYED_COUNT: usize = 16_384;
 /// The last second that RFC 3339 can express.
 const MAX_UNIX_SECONDS: u64 = 253_402_300_799;
+const PARTIAL_PAGE_FAULT: &str = "truncated: the file is a TAXII page that states that more follow, so it removes \
+    nothing; raise the `limit` of the request, or deliver all objects in one file";
 
 /// The settings of a feed that concern its files, as opposed to their rows.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -40,6 +43,7 @@ pub struct ParsedFile {
     /// The other publisher that has imported the feed last, if the file may be an old copy from before this term.
     pub(crate) predecessor_id: Option<u64>,
     pub(crate) rules: FileRules,
+    pub(crate) transfer: Transfer,
     pub(crate) ending: Ending,
     pub(crate) cancelled_count: u64,
     pub(crate) columns: Option<String>,
@@ -110,8 +114,10 @@ impl ImportStamp {
 }
 
 impl ParsedFile {
+    /// The file's own statement that it is partial outweighs a whole transfer.
     fn is_declared_complete(&self) -> bool {
-        self.rules.is_complete || has_end_marker(&self.ending)
+        let is_whole_feed = self.transfer == Transfer::Whole && !self.ending.lacks_trailer;
+        self.rules.is_complete || has_end_marker(&self.ending) || is_whole_feed
     }
 
     /// Returns the start of the fault of a file whose own end shows a cut.
@@ -121,7 +127,7 @@ impl ParsedFile {
         } else if let Some(line) = &self.ending.unterminated_line {
             Some(format!("truncated: line {} has no line terminator", line.line))
         } else {
-            self.ending.lacks_trailer.then(|| "truncated: the file lacks its trailer or further pages".to_owned())
+            self.ending.lacks_trailer.then(|| "truncated: the file lacks its trailer".to_owned())
         }
     }
 
@@ -130,8 +136,9 @@ impl ParsedFile {
         let missing_count = difference.missing_hashes.len() as u64;
         let may_be_whole = self.is_declared_complete()
             || difference.has_last_entry
-            || missing_count <= FEW_ENTRIES
-            || self.rules.is_rolling_window;
+            || missing_count == 0
+            || (self.transfer != Transfer::Unconfirmed
+                && (missing_count <= FEW_ENTRIES || self.rules.is_rolling_window));
         self.describe_truncation().or_else(|| {
             (!may_be_whole).then(|| {
                 format!("incomplete: the file lacks {missing_count} entries, with the last one of its predecessor")
@@ -201,14 +208,23 @@ impl FeedState {
     pub(crate) fn guard_file(&mut self, file: &ParsedFile, difference: &FeedDifference, unix_seconds: u64) -> Verdict {
         self.select_source(file);
         let previous = std::mem::take(&mut self.delayed);
+        // Only another response shows that the changes of one that may have been interrupted have lasted.
+        let may_end_delay =
+            file.transfer != Transfer::Unconfirmed || file.stamp.file_identity != self.stamp.file_identity;
         let change_time = self.record_import(file, unix_seconds);
         let compute_due_time = |time: u64| time.saturating_add(file.rules.removal_delay.as_secs());
-        let is_due = |time: &u64| compute_due_time(*time) <= unix_seconds;
+        let is_due = |time: &u64| may_end_delay && compute_due_time(*time) <= unix_seconds;
         // The missing part may have the lines that cancel the entries that look new.
         let lacks_cancellations = file.cancelled_count < self.applied.cancelled_count;
         if let Some((adds_lines, fault)) = self.guard_size(file, difference) {
             self.hold = Some(fault);
             return if adds_lines && !lacks_cancellations { self.add_lines(difference, []) } else { Verdict::Ignore };
+        }
+        if file.ending.has_more_pages && !file.is_declared_complete() {
+            self.hold = Some(PARTIAL_PAGE_FAULT.to_owned());
+            let verdict = self.add_lines(difference, []);
+            self.record_applied_count(file.entry_count.max(self.applied.entry_count));
+            return verdict;
         }
         let Some(cause) = file.describe_incompleteness(difference).filter(|_| !is_due(&change_time)) else {
             if file.describe_truncation().is_none() {
@@ -220,11 +236,12 @@ impl FeedState {
         let changed_hashes = difference.missing_hashes.iter().chain(&difference.new_last_line_hashes);
         let (known, new): (Vec<_>, Vec<_>) = changed_hashes.partition(|hash| previous.start_times.contains_key(*hash));
         let change_count = known.len() + new.len();
-        let get_start_time = |hash: &Hash| (*hash, previous.start_times.get(hash).copied().unwrap_or(unix_seconds));
+        // A start after `unix_seconds` comes from a clock that was ahead.
+        let get_start_time = |time: Option<u64>| time.unwrap_or(unix_seconds).min(unix_seconds);
+        let add_start_time = |hash: &Hash| (*hash, get_start_time(previous.start_times.get(hash).copied()));
         self.delayed = DelayedChanges {
-            start_times: known.into_iter().chain(new).take(MAX_DELAYED_COUNT).map(get_start_time).collect(),
-            cancellation_loss_time: lacks_cancellations
-                .then(|| previous.cancellation_loss_time.unwrap_or(unix_seconds)),
+            start_times: known.into_iter().chain(new).take(MAX_DELAYED_COUNT).map(add_start_time).collect(),
+            cancellation_loss_time: lacks_cancellations.then(|| get_start_time(previous.cancellation_loss_time)),
         };
         let start_times = self.delayed.start_times.values().chain(&self.delayed.cancellation_loss_time);
         let due_times = start_times.chain([&change_time]).map(|time| compute_due_time(*time));

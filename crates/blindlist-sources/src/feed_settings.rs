@@ -16,6 +16,8 @@ const DEFAULT_DOWNLOAD_INTERVAL: Duration = Duration::from_hours(1);
 const DEFAULT_DOWNLOAD_TIMEOUT: Duration = Duration::from_mins(2);
 const MAX_DOWNLOAD_TIMEOUT: Duration = Duration::from_hours(1);
 const DEFAULT_MAX_DOWNLOAD_BYTES: u64 = 1 << 30;
+/// The only key of the table that is replicated in place of an invalid one. Earlier releases refuse it as unknown.
+const INVALID_TABLE_KEY: &str = "is_invalid";
 
 /// The settings of one watched feed.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -58,6 +60,9 @@ fn take_duration(table: &mut toml::Table, key: &str, default: Duration) -> Resul
 impl WatchedSettings {
     fn parse(value: toml::Value) -> Result<Self, Box<dyn std::error::Error>> {
         let mut table: toml::Table = value.try_into()?;
+        if table.contains_key(INVALID_TABLE_KEY) {
+            return Err("its table is invalid in the published settings".into());
+        }
         let is_complete = take_value(&mut table, "is_complete")?.unwrap_or(false);
         let removal_delay = take_duration(&mut table, "removal_delay", FileRules::default().removal_delay)?;
         let download = match take_value(&mut table, "url")? {
@@ -90,16 +95,28 @@ pub(crate) fn parse_settings(text: &str) -> io::Result<BTreeMap<String, io::Resu
         .collect())
 }
 
-/// Returns `text` without its comments, formatting and URLs, as it is replicated. Fails if the table of a name with
-/// neither a URL nor a file is invalid: an unquoted `[a.csv]` may be meant for any feed.
+/// Returns `text` without its comments, its formatting and the contents of its invalid tables, which may hold a token
+/// under any key.
+pub(crate) fn redact_invalid_tables(text: &str) -> io::Result<String> {
+    let mut tables: toml::Table = toml::from_str(text).map_err(create_syntax_error)?;
+    for (_, table) in tables.iter_mut().filter(|(_, table)| WatchedSettings::parse((*table).clone()).is_err()) {
+        *table = toml::Table::from_iter([(INVALID_TABLE_KEY.to_owned(), true.into())]).into();
+    }
+    Ok(tables.to_string())
+}
+
+/// Returns `text` as it is replicated: its valid tables, with a digest in place of each URL. Fails if the table of a
+/// name with neither a URL nor a file is invalid: an unquoted `[a.csv]` may be meant for any feed.
 pub(crate) fn normalize_settings(text: &str, has_file: impl Fn(&str) -> bool) -> io::Result<String> {
     let mut tables: toml::Table = toml::from_str(text).map_err(create_syntax_error)?;
     for (name, table) in &mut tables {
-        if let Some(toml::Value::String(url)) = table.get_mut("url") {
+        if name.contains("://") {
+            return Err(create_syntax_error("a table is named by a URL, which belongs in its `url`"));
+        } else if let Some(toml::Value::String(url)) = table.get_mut("url") {
             *url = compute_url_digest(name, url);
         } else if !has_file(name) {
             WatchedSettings::parse(table.clone()).map_err(create_syntax_error)?;
         }
     }
-    Ok(tables.to_string())
+    redact_invalid_tables(&tables.to_string())
 }

@@ -116,6 +116,9 @@ pub fn import_with_progress(paths: &[PathBuf], options: &ImportOptions) -> Resul
             print_progress(format_args!("warning: {location}: the last line has no line terminator"));
         }
     }
+    if import.files.iter().all(|file| file.ending.has_more_pages) {
+        print_progress(format_args!("warning: each file is a TAXII page that states that more pages follow"));
+    }
     for file in &import.files {
         if let Some(columns) = &file.columns {
             print_progress(format_args!("{}", escape_text(&format!("{}: {columns}", file.file.display()))));

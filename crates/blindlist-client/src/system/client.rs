@@ -5,12 +5,13 @@ use std::sync::{Arc, Mutex, mpsc};
 use std::thread::JoinHandle;
 
 use blindlist_protocol::{ClientConfig, Trust};
-use blindlist_runtime::{DriverCounters, OsRandom, PartitionSwitch, create_network_poller, lock, read_clock};
+use blindlist_runtime::{
+    DriverCounters, OsRandom, PartitionSwitch, create_network_poller, lock, read_clock, select_proxy,
+};
 
 use super::file_store::FileStore;
 use super::filter_threads::{LoaderTask, WorkerExecutor, spawn_queue_worker, spawn_worker};
 use super::link_task::{DaemonState, LinkTask};
-use super::proxy::select_proxy;
 use super::snapshot_file::TemporaryStore;
 use super::state_directory::StateDirectory;
 use super::{StartError, SystemFetcher};

@@ -6,18 +6,15 @@ use std::sync::{Arc, Mutex};
 use std::thread;
 use std::time::{Duration, SystemTime};
 
-use blindlist_runtime::lock;
-use ureq::http::{HeaderValue, Response, StatusCode, Uri, header};
+use blindlist_runtime::{follow_redirects, lock};
+use ureq::http::{HeaderValue, Response, StatusCode, header};
 use ureq::tls::{RootCerts, TlsConfig};
 use ureq::{Agent, Body, Proxy};
-use url::Url;
 
-use super::proxy::find_proxy;
 use crate::prefilter::STALL_TIMEOUT;
 use crate::{DownloadFault, FetchRequest, FetchResponse, Fetcher, is_url};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(8);
-const MAX_REDIRECT_COUNT: usize = 10;
 
 /// Runs each request on its own thread. Dropping it closes its connections.
 #[derive(Default)]
@@ -89,29 +86,16 @@ fn create_agent() -> Agent {
     config.build().new_agent()
 }
 
-/// Follows redirects itself, because the proxy depends on the host of each.
 fn send_request(
     agent: &Agent,
     proxy: Option<&Proxy>,
     url: &str,
     range: Option<&str>,
 ) -> Result<Response<Body>, ureq::Error> {
-    let mut url = Url::parse(url).map_err(io::Error::other)?;
-    for _ in 0..=MAX_REDIRECT_COUNT {
-        let uri: Uri = url.as_str().parse().map_err(io::Error::other)?;
-        let mut request = agent.get(&uri).config().proxy(find_proxy(proxy, &uri)?).build();
-        if let Some(range) = range {
-            request = request.header(header::RANGE, range);
-        }
-        let response = request.call()?;
-        match response.headers().get(header::LOCATION).filter(|_| response.status().is_redirection()) {
-            Some(location) => {
-                url = url.join(&String::from_utf8_lossy(location.as_bytes())).map_err(io::Error::other)?
-            }
-            None => return Ok(response),
-        }
-    }
-    Err(ureq::Error::TooManyRedirects)
+    follow_redirects(proxy, url, |uri, proxy| {
+        let request = agent.get(uri).config().proxy(proxy).build();
+        range.into_iter().fold(request, |request, range| request.header(header::RANGE, range)).call()
+    })
 }
 
 fn fetch_url(

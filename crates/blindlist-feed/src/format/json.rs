@@ -151,7 +151,7 @@ pub(super) fn parse_document(
     }
     file_collector.finish_file()?;
     let summary = collector.files.last_mut().expect("finish_file adds a summary");
-    summary.ending.lacks_trailer = has_more_pages;
+    (summary.ending.lacks_trailer, summary.ending.has_more_pages) = (has_more_pages, has_more_pages);
     if keys != ColumnReport::default() {
         summary.columns.get_or_insert_default().merge_report(keys);
     }

@@ -24,7 +24,7 @@ impl FeedWatcher {
         if let Some(Err(error)) = settings.feeds.get(name) {
             return Err(refuse(error.to_string()));
         }
-        self.directory.add_downloads(&mut snapshot.listing, &mut settings.feeds, local.term_start);
+        self.directory.add_downloads(&mut snapshot.listing, &settings.feeds, local.term_start);
         let file = snapshot.listing.files.remove(name);
         let file =
             file.filter(|file| !file.as_ref().is_err_and(|error| error.kind() == ErrorKind::NotFound)).transpose();

@@ -6,8 +6,9 @@ mod takeover;
 
 use std::collections::BTreeMap;
 use std::io::{self, ErrorKind};
-use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Mutex};
+use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
 use blindlist_runtime::lock;
@@ -15,7 +16,7 @@ use blindlist_runtime::lock;
 pub use self::report::{FEED_DIRECTORY_NAME, FeedReport, FeedsReport};
 use crate::catalog::Catalog;
 use crate::feed_files::{DirectoryListing, FeedFile, SETTINGS_FILE_NAME, may_be_temporary};
-use crate::feed_settings::{WatchedSettings, normalize_settings, parse_settings};
+use crate::feed_settings::{WatchedSettings, normalize_settings, parse_settings, redact_invalid_tables};
 use crate::feed_state::{ImportStamp, PublishedSettings};
 use crate::{EditContext, Failure, FeedAction, FeedBatch, FeedDirectory, FeedRefusal, ListEditor, PublishReport};
 
@@ -77,6 +78,8 @@ pub struct FeedWatcher {
     polled_files: Mutex<Vec<FeedFile>>,
     /// Whether the last poll has found this publisher to be the importer of a feed with a `url`.
     is_download_importer: AtomicBool,
+    /// Whether a download has ended since the last poll started.
+    has_new_download: Arc<AtomicBool>,
     report: Mutex<FeedsReport>,
     refresh_lock: Mutex<()>,
 }
@@ -94,20 +97,21 @@ impl FeedWatcher {
             has_polled: false.into(),
             polled_files: Mutex::default(),
             is_download_importer: false.into(),
+            has_new_download: Arc::default(),
             report,
             refresh_lock: Mutex::default(),
         }
     }
 
-    /// Polls once per `interval`, for ever.
+    /// Polls once per `interval` and after each download, for ever.
     pub fn watch_directory(&self, interval: Duration) {
-        self.repeat_operation(interval, Self::poll_directory);
+        self.repeat_operation(interval, Self::poll_directory, || self.has_new_download.swap(false, Ordering::Relaxed));
     }
 
-    /// Downloads once per `interval`, for ever. In a thread of its own, neither a slow server nor a stalled data
-    /// directory delays the other files.
+    /// Starts the due downloads once per `interval`, for ever. In a thread of its own, a stalled data directory delays
+    /// no other file.
     pub fn watch_downloads(&self, interval: Duration) {
-        self.repeat_operation(interval, Self::download_feeds);
+        self.repeat_operation(interval, |watcher| drop(watcher.start_downloads()), || false);
     }
 
     /// Tells the node whether the directory responds, for ever. It needs a thread of its own, because a poll can wait.
@@ -120,12 +124,12 @@ impl FeedWatcher {
         }
     }
 
-    /// Runs `operation` once per `interval`, and when a term starts or ends.
-    fn repeat_operation(&self, interval: Duration, operation: fn(&Self)) {
+    /// Runs `operation` once per `interval`, when a term starts or ends, and when `is_requested` returns `true`.
+    fn repeat_operation(&self, interval: Duration, operation: fn(&Self), is_requested: impl Fn() -> bool) {
         loop {
             let (start, term_start) = (Instant::now(), self.editor.get_term_start());
             operation(self);
-            while start.elapsed() < interval && self.editor.get_term_start() == term_start {
+            while start.elapsed() < interval && self.editor.get_term_start() == term_start && !is_requested() {
                 std::thread::sleep(interval.saturating_sub(start.elapsed()).min(TERM_POLL_INTERVAL));
             }
         }
@@ -145,15 +149,15 @@ impl FeedWatcher {
         }
     }
 
-    /// Downloads the feeds that are due, and then polls.
-    pub fn download_feeds(&self) {
-        let (term_start, unix_seconds) = (self.editor.get_term_start(), self.editor.read_unix_seconds());
-        // The poll reports invalid settings.
-        if (term_start.is_some() || self.is_download_importer.load(Ordering::Relaxed))
-            && self.directory.download_feeds(term_start, unix_seconds).unwrap_or(false)
-        {
-            self.poll_directory();
+    /// Starts the downloads that are due, and returns their threads. The end of each requests a poll.
+    pub fn start_downloads(&self) -> Vec<JoinHandle<()>> {
+        let (term_start, now) = (self.editor.get_term_start(), self.editor.read_monotonic_time());
+        if term_start.is_none() && !self.is_download_importer.load(Ordering::Relaxed) {
+            return Vec::new();
         }
+        // The poll reports invalid settings.
+        let Ok(downloads) = self.directory.list_downloads() else { return Vec::new() };
+        self.directory.downloader.start_downloads(downloads, term_start, now, &self.has_new_download)
     }
 
     fn end_expired_decisions(&self) -> Result<(), Failure> {
@@ -183,13 +187,15 @@ impl FeedWatcher {
     /// those rules.
     fn choose_settings(&self, snapshot: &Snapshot, is_accepted: bool) -> io::Result<SettingsChoice> {
         let (published, unix_seconds) = (&snapshot.catalog.settings, snapshot.unix_seconds);
-        let (mut settings, mut fault) = (published.clone(), None);
+        // Earlier releases have replicated invalid tables.
+        let mut settings = PublishedSettings { text: redact_invalid_tables(&published.text)?, ..*published };
+        let (mut fault, mut local_errors) = (None, BTreeMap::new());
         if is_accepted {
             let stamp = ImportStamp { publisher_id: Some(self.directory.publisher_id), ..ImportStamp::default() };
             settings = PublishedSettings { text: String::new(), stamp };
         }
-        if let Some((file, text)) = &snapshot.listing.settings {
-            let text = normalize_settings(text, |name| snapshot.listing.files.contains_key(name))?;
+        if let Some((file, local_text)) = &snapshot.listing.settings {
+            let text = normalize_settings(local_text, |name| snapshot.listing.files.contains_key(name))?;
             let predecessor_id = self.find_predecessor(snapshot, SETTINGS_FILE_NAME);
             let stamp = self.directory.create_stamp(file);
             match settings.stamp.find_outdated_cause(stamp, predecessor_id.is_some(), unix_seconds) {
@@ -197,13 +203,17 @@ impl FeedWatcher {
                     fault = Some(FeedRefusal::Outdated(cause).to_string());
                     settings.stamp.publisher_id = settings.stamp.publisher_id.or(predecessor_id);
                 }
-                _ => settings = PublishedSettings { text, stamp: settings.stamp.advance_to(stamp, unix_seconds) },
+                _ => {
+                    settings = PublishedSettings { text, stamp: settings.stamp.advance_to(stamp, unix_seconds) };
+                    local_errors = parse_settings(local_text)?;
+                    local_errors.retain(|_, settings| settings.is_err());
+                }
             }
         } else if !settings.text.is_empty() && self.directory.has_path() {
             fault = Some(MISSING_SETTINGS_FAULT.to_owned());
         }
         Ok(SettingsChoice {
-            feeds: parse_settings(&settings.text)?,
+            feeds: parse_settings(&settings.text)?.into_iter().chain(local_errors).collect(),
             update: (settings != *published).then_some(settings),
             fault,
         })
@@ -221,8 +231,8 @@ impl FeedWatcher {
         if local.term_start.is_none() {
             lock(&self.file_faults).clear();
             self.has_polled.store(false, Ordering::Release);
-            let mut feeds = parse_settings(&snapshot.catalog.settings.text).map_err(create_directory_failure)?;
-            self.directory.add_downloads(&mut snapshot.listing, &mut feeds, None);
+            let feeds = parse_settings(&snapshot.catalog.settings.text).map_err(create_directory_failure)?;
+            self.directory.add_downloads(&mut snapshot.listing, &feeds, None);
             // The successor gets one interval for its imports. Two importers would otherwise depose each other.
             return if was_leader { Ok(()) } else { self.take_over_changed_files(&snapshot) };
         }
@@ -235,8 +245,7 @@ impl FeedWatcher {
 
     fn publish_snapshot(&self, local: &mut LocalState, snapshot: &mut Snapshot) -> Result<(), Failure> {
         let mut settings = self.choose_settings(snapshot, false).map_err(create_directory_failure)?;
-        let download_faults =
-            self.directory.add_downloads(&mut snapshot.listing, &mut settings.feeds, local.term_start);
+        let download_faults = self.directory.add_downloads(&mut snapshot.listing, &settings.feeds, local.term_start);
         let (files, feeds) = (&snapshot.listing.files, &snapshot.catalog.feeds);
         // A misspelled name would otherwise leave a feed without its settings, unnoticed.
         let unknown_fault = format!("refused: {SETTINGS_FILE_NAME} names it, but it has no file");
@@ -318,7 +327,10 @@ impl FeedWatcher {
         if let Some((_, fault)) = local.rejections.get(name).filter(|(rejected_key, _)| *rejected_key == key) {
             return Err(fault.clone());
         }
-        self.directory.debounce_file(file, snapshot.listing_time);
+        // A download appears atomically.
+        if settings.download.is_none() {
+            self.directory.debounce_file(file, snapshot.listing_time);
+        }
         let allow_empty = feed.is_some_and(|feed| feed.applied.entry_count == 0);
         let result = self.directory.import_file(
             (name, file),

@@ -7,7 +7,7 @@ use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex};
-use std::time::{Duration, UNIX_EPOCH};
+use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use blindlist_feed::{Import, ImportError, ImportMode, ImportOptions, import_readers};
 use blindlist_sources::{
@@ -54,6 +54,10 @@ impl VersionWriter for MemoryWriter {
 
     fn read_unix_seconds(&self) -> u64 {
         UNIX_EPOCH.elapsed().unwrap().as_secs() + self.1.load(Ordering::Relaxed)
+    }
+
+    fn read_monotonic_time(&self) -> Instant {
+        Instant::now() + Duration::from_secs(self.1.load(Ordering::Relaxed))
     }
 }
 

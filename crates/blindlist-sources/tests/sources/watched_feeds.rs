@@ -144,7 +144,7 @@ fn expired_indicators_leave_whatever_their_share_and_count_toward_no_guard() {
         };
         format!(r#"{{"more":{has_more_pages},"objects":{}}}"#, Value::from_iter((0..count).map(format_indicator)))
     };
-    for (count, has_more_pages, expected) in [(50, false, "ok"), (50, true, "ok"), (35, false, "shrunk")] {
+    for (count, has_more_pages, expected) in [(50, false, "ok"), (50, true, "truncated"), (35, false, "shrunk")] {
         let publisher = Publisher::new();
         let expiry_time = humantime::format_rfc3339(SystemTime::now() + Duration::from_hours(24)).to_string();
         publisher.update_feed("feed", format_bundle(50, has_more_pages, &expiry_time));

@@ -9,11 +9,9 @@ use std::time::Duration;
 use base64::prelude::{BASE64_STANDARD, Engine};
 use blindlist_protocol::Endpoint;
 use blindlist_runtime::{
-    ClientStream, DriverWaker, HttpProxy, find_local_address, lock, lower_thread_priority, try_lock,
+    ClientStream, DriverWaker, HttpProxy, find_local_address, find_stream_proxy, lock, lower_thread_priority, try_lock,
 };
 use ureq::Proxy;
-
-use crate::system::proxy::find_stream_proxy;
 
 /// The time between the starts of two endpoints of one frontend, as in RFC 8305.
 const ENDPOINT_DELAY: Duration = Duration::from_millis(250);

@@ -3,12 +3,14 @@
 use std::io;
 
 use hyper_util::client::proxy::matcher::Matcher;
-use ureq::http::Uri;
-use ureq::{Proxy, ProxyProtocol};
+use ureq::http::{Response, Uri, header};
+use ureq::{Body, Proxy, ProxyProtocol};
+use url::Url;
 
 /// In the order of [`Proxy::try_from_env`].
 const PROXY_VARIABLES: [&str; 6] = ["ALL_PROXY", "all_proxy", "HTTPS_PROXY", "https_proxy", "HTTP_PROXY", "http_proxy"];
 const HTTP_PROXY_FORM: &str = "http://[USER:PASSWORD@]HOST:PORT";
+const MAX_REDIRECT_COUNT: usize = 10;
 
 fn is_http(proxy: &Proxy) -> bool {
     proxy.protocol() == ProxyProtocol::Http
@@ -22,8 +24,8 @@ fn iter_variables() -> impl Iterator<Item = (&'static str, Option<Proxy>)> {
     })
 }
 
-/// Parses [`ClientOptions::proxy`](crate::ClientOptions::proxy).
-pub(super) fn select_proxy(url: Option<&str>) -> io::Result<Option<Proxy>> {
+/// Parses the `url` of a configured proxy.
+pub fn select_proxy(url: Option<&str>) -> io::Result<Option<Proxy>> {
     let create_error = || io::Error::other(format!("proxy must have the form {HTTP_PROXY_FORM}"));
     url.map(|url| Proxy::new(url).ok().filter(is_http).ok_or_else(create_error)).transpose()
 }
@@ -34,7 +36,7 @@ fn is_excluded(no_proxy: &str, target: &Uri) -> bool {
 }
 
 /// Returns `configured`, or else the system's proxy of any protocol, for one request to `target`.
-pub(super) fn find_proxy(configured: Option<&Proxy>, target: &Uri) -> io::Result<Option<Proxy>> {
+fn find_proxy(configured: Option<&Proxy>, target: &Uri) -> io::Result<Option<Proxy>> {
     if configured.is_some() {
         return Ok(configured.cloned());
     }
@@ -47,8 +49,28 @@ pub(super) fn find_proxy(configured: Option<&Proxy>, target: &Uri) -> io::Result
     }
 }
 
-/// Like [`find_proxy`], for a stream to `target`, which needs an HTTP proxy.
-pub(super) fn find_stream_proxy(configured: Option<&Proxy>, target: &Uri) -> io::Result<Option<Proxy>> {
+/// Calls `send_request`, which must follow no redirect, for `url` and each redirect, with the proxy of that host.
+pub fn follow_redirects(
+    configured: Option<&Proxy>,
+    url: &str,
+    mut send_request: impl FnMut(&Uri, Option<Proxy>) -> Result<Response<Body>, ureq::Error>,
+) -> Result<Response<Body>, ureq::Error> {
+    let mut url = Url::parse(url).map_err(io::Error::other)?;
+    for _ in 0..=MAX_REDIRECT_COUNT {
+        let uri: Uri = url.as_str().parse().map_err(io::Error::other)?;
+        let response = send_request(&uri, find_proxy(configured, &uri)?)?;
+        match response.headers().get(header::LOCATION).filter(|_| response.status().is_redirection()) {
+            Some(location) => {
+                url = url.join(&String::from_utf8_lossy(location.as_bytes())).map_err(io::Error::other)?
+            }
+            None => return Ok(response),
+        }
+    }
+    Err(ureq::Error::TooManyRedirects)
+}
+
+/// Returns `configured`, or else the system's HTTP proxy, for a stream to `target`.
+pub fn find_stream_proxy(configured: Option<&Proxy>, target: &Uri) -> io::Result<Option<Proxy>> {
     let Some(first) = find_proxy(configured, target)? else {
         return Ok(None);
     };
