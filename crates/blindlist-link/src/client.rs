@@ -23,6 +23,17 @@ const RESPONSES_PER_TICK: u8 = 2;
 const HELLO_SIZE: usize = TrailerKind::ClientHello.get_size();
 
 /// A handshake that awaits its response.
+/// The result of [`ClientLink::create_unrelated_hello`]. It fits every [`Shape`].
+pub struct UnrelatedHello([u8; HELLO_SIZE]);
+
+impl UnrelatedHello {
+    /// Fills `buffer` with the datagrams of one tick, each of `datagram_size` bytes.
+    pub fn write_tick(&self, buffer: &mut [u8], datagram_size: usize) {
+        buffer.fill(0);
+        write_unsealed(buffer, datagram_size, 0, Trailer { kind: TrailerKind::ClientHello, bytes: &self.0 });
+    }
+}
+
 struct Hello {
     ephemeral: Ephemeral,
     trailer: [u8; HELLO_SIZE],
@@ -245,17 +256,9 @@ impl ClientLink {
         }
     }
 
-    /// Returns the datagrams of a tick whose hello has a random route. Any server answers it, and no link takes the reply.
-    pub fn create_unrelated_hello(&self, random: &mut dyn Random) -> Vec<u8> {
-        let (hello, mut buffer) =
-            (self.create_hello(random.next_u64() as u32, random), vec![0; self.shape.get_total_size()]);
-        write_unsealed(
-            &mut buffer,
-            self.shape.datagram_size,
-            0,
-            Trailer { kind: TrailerKind::ClientHello, bytes: &hello.trailer },
-        );
-        buffer
+    /// Returns a hello with a random route. Any server answers it, and no link takes the reply.
+    pub fn create_unrelated_hello(&self, random: &mut dyn Random) -> UnrelatedHello {
+        UnrelatedHello(self.create_hello(random.next_u64() as u32, random).trailer)
     }
 
     fn create_hello(&self, route: u32, random: &mut dyn Random) -> Box<Hello> {

@@ -26,7 +26,7 @@ mod x25519;
 mod zeroization;
 
 pub use channel::RekeyPolicy;
-pub use client::ClientLink;
+pub use client::{ClientLink, UnrelatedHello};
 pub use counters::{LinkCounters, ReceiveCounts};
 pub use datagram::{FLAG_SEALED, MAX_CREDENTIAL_SIZE, get_route, is_unsealed};
 pub use frame::{

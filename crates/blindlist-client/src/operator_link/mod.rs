@@ -14,7 +14,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use blindlist_link::{ClientLink, FrameWriter, Frames, Shape};
+use blindlist_link::{ClientLink, FrameWriter, Frames, Shape, UnrelatedHello};
 use blindlist_protocol::messages::client::{
     Admission, ClientLayout, Intent, KeyAnnouncement, RequestHeader, ResponseStatus, TagKey, Ticket,
 };
@@ -456,8 +456,8 @@ impl OperatorLink {
         }
     }
 
-    /// Returns a request with a hello that has nothing to do with the sessions.
-    pub fn create_probe(&self, random: &mut dyn Random) -> Vec<u8> {
+    /// Returns a hello that has nothing to do with the sessions.
+    pub fn create_probe(&self, random: &mut dyn Random) -> UnrelatedHello {
         self.members[0].link.create_unrelated_hello(random)
     }
 

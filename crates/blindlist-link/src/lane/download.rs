@@ -85,6 +85,10 @@ pub struct Download {
     lane_bytes: i64,
 }
 
+fn get_max_stream_size(max_size: usize) -> u64 {
+    (max_size.saturating_add(CHECKSUM_SIZE) as u64).min(MAX_STREAM_SIZE)
+}
+
 impl Download {
     /// Returns a download of the object `name` of at most `max_size` bytes. Panics if `name` exceeds [`MAX_NAME_SIZE`].
     pub fn new(name: impl AsRef<[u8]>, max_size: usize) -> Self {
@@ -93,7 +97,7 @@ impl Download {
         Self {
             name: name.to_vec(),
             name_tag: compute_name_tag(name),
-            max_stream_size: (max_size.saturating_add(CHECKSUM_SIZE) as u64).min(MAX_STREAM_SIZE),
+            max_stream_size: get_max_stream_size(max_size),
             assembly: None,
             buffer: BlockBuffer::default(),
             is_taken: false,
@@ -106,6 +110,11 @@ impl Download {
             has_expired_turn: false,
             lane_bytes: 0,
         }
+    }
+
+    /// Replaces the `max_size` of [`new`](Self::new) for the following chunks.
+    pub fn set_max_size(&mut self, max_size: usize) {
+        self.max_stream_size = get_max_stream_size(max_size);
     }
 
     /// Returns the object's name.

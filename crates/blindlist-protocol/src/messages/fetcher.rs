@@ -12,8 +12,9 @@ pub struct Fetcher(Option<Box<(ObjectName, Download)>>);
 impl Fetcher {
     /// Selects the object and its largest acceptable size. Progress is kept if the name stays the same.
     pub fn set_target(&mut self, target: Option<(ObjectName, usize)>) {
-        if target.map(|(name, _)| name) != self.get_name() {
-            self.0 = target.map(|(name, max_size)| Box::new((name, Download::new(encode(&name), max_size))));
+        match (&mut self.0, target) {
+            (Some(current), Some((name, max_size))) if current.0 == name => current.1.set_max_size(max_size),
+            _ => self.0 = target.map(|(name, max_size)| Box::new((name, Download::new(encode(&name), max_size)))),
         }
     }
 
@@ -67,6 +68,31 @@ impl Fetcher {
     pub fn restart(&mut self) {
         if let Some(target) = &mut self.0 {
             target.1.restart();
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use blindlist_link::{LaneSender, Object, PlaintextTick, Shape};
+
+    use super::*;
+
+    #[test]
+    fn new_size_limit_applies_to_the_selected_object() {
+        let (name, object) = (ObjectName::FilterUpdate(2), Object::new(std::sync::Arc::new([7; 500])));
+        let (mut fetcher, mut sender) = (Fetcher::default(), LaneSender::new());
+        let shape = Shape { datagram_size: 1200, datagram_count: 1 };
+        for (max_size, expected) in [(499, false), (500, true)] {
+            fetcher.set_target(Some((name, max_size)));
+            for _ in 0..50 {
+                let request = PlaintextTick::new(shape, |writer| fetcher.write_request(writer, 0, 1000));
+                request.iter_datagrams().flatten().for_each(|(_, body)| sender.handle_request(body));
+                let response =
+                    PlaintextTick::new(shape, |writer| sender.write_chunks(writer, |_| Some(object.clone())));
+                response.iter_datagrams().flatten().for_each(|(_, body)| fetcher.handle_chunk(0, body));
+            }
+            assert_eq!(fetcher.is_complete(), expected, "max_size={max_size}");
         }
     }
 }

@@ -1,6 +1,7 @@
 //! The choice between UDP and streams. It follows from time and from received datagrams, never from a lookup.
 //!
 //! The node names each frontend by its address in the directory, whichever endpoint carries its datagrams.
+//! Nothing here stores a size or a time of the link profile, which the node can change in any step.
 
 mod attempt;
 mod path;
@@ -25,14 +26,13 @@ pub(super) struct TransportNode {
 
 impl TransportNode {
     pub fn new(node: ClientNode, proxy: Option<ureq::Proxy>, partition: PartitionSwitch) -> Self {
-        let reachability = create_reachability(&node);
-        Self { node, paths: Vec::new(), reachability, proxy, partition }
+        Self { node, paths: Vec::new(), reachability: Reachability::default(), proxy, partition }
     }
 
     /// Closes the streams and forgets what was known about the previous network.
     pub fn reset_paths(&mut self) {
         self.paths.clear();
-        self.reachability = create_reachability(&self.node);
+        self.reachability = Reachability::default();
     }
 
     /// Delivers what the streams have received.
@@ -62,16 +62,11 @@ impl TransportNode {
         for path in &mut self.paths {
             path.update_endpoints(&context, &self.reachability, self.partition.is_partitioned());
             if path.has_stream() {
-                self.reachability.record_stream(path.operator, now);
+                self.reachability.record_stream(path.operator, now, node.link_profile().request_interval());
             }
         }
         self.node.stream_count = self.paths.iter().filter(|path| path.has_stream()).count();
     }
-}
-
-fn create_reachability(node: &ClientNode) -> Reachability {
-    let link_profile = node.link_profile();
-    Reachability::new(link_profile.deadline(), link_profile.request_interval())
 }
 
 impl Node for TransportNode {
@@ -99,7 +94,7 @@ impl Node for TransportNode {
                 }
                 let link = &mut self.node.links[path.operator.index()];
                 if link.expects_response() {
-                    self.reachability.record_request(path.operator, now.time);
+                    self.reachability.record_request(path.operator, now.time, link.link_profile().deadline());
                 }
                 if self.reachability.is_blocked(path.operator) && !path.has_attempted_stream {
                     link.cancel_timeout(path.address);

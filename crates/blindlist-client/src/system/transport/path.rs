@@ -3,6 +3,7 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
+use blindlist_link::UnrelatedHello;
 use blindlist_protocol::{Endpoint, Operator, Transport};
 use blindlist_runtime::{ClientStream, OsRandom, SocketDriver, Time, find_local_address};
 
@@ -23,7 +24,7 @@ pub(super) struct PathContext<'a> {
 struct OpenStream {
     stream: ClientStream,
     /// A hello of no session, which takes the place of each request on UDP. Its reply shows that UDP works again.
-    udp_probe: Vec<u8>,
+    udp_probe: UnrelatedHello,
     /// The request that the node is writing, and the size of its datagrams.
     request: Option<(Vec<u8>, usize)>,
     /// When the oldest request since the last received datagram was sent.
@@ -147,7 +148,7 @@ impl Path {
         self.has_new_request = true;
         self.resolution_time = self.resolution_time.min(now + RESOLUTION_TIMEOUT);
         let Some(open) = &mut self.stream else { return udp_buffer };
-        udp_buffer.copy_from_slice(&open.udp_probe);
+        open.udp_probe.write_tick(udp_buffer, datagram_size);
         open.unanswered_since.get_or_insert(now);
         &mut open.request.insert((vec![0; udp_buffer.len()], datagram_size)).0
     }

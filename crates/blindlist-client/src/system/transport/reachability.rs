@@ -26,27 +26,18 @@ struct OperatorState {
     last_response_time: Option<Time>,
 }
 
+#[derive(Default)]
 pub(super) struct Reachability {
     operators: [OperatorState; 2],
-    /// The generation's deadline.
-    response_time: Duration,
-    min_stream_time: Duration,
 }
 
 impl Reachability {
-    pub fn new(response_time: Duration, request_interval: Duration) -> Self {
-        Self {
-            operators: Default::default(),
-            response_time,
-            min_stream_time: (2 * request_interval).clamp(MIN_STREAM_TIME, MAX_STREAM_TIME),
-        }
-    }
-
-    pub fn record_request(&mut self, operator: Operator, now: Time) {
+    /// `response_time` is the link profile's deadline.
+    pub fn record_request(&mut self, operator: Operator, now: Time, response_time: Duration) {
         let state = &mut self.operators[operator.index()];
         if !state.is_silent {
             // A hello is answered at once.
-            state.deadline.get_or_insert(now + RESPONSE_TIMEOUT + self.response_time * state.has_responded.into());
+            state.deadline.get_or_insert(now + RESPONSE_TIMEOUT + response_time * state.has_responded.into());
         }
     }
 
@@ -63,11 +54,11 @@ impl Reachability {
         }
     }
 
-    pub fn record_stream(&mut self, operator: Operator, now: Time) {
+    pub fn record_stream(&mut self, operator: Operator, now: Time, request_interval: Duration) {
         let state = &mut self.operators[operator.index()];
         if state.is_blocked && state.return_time.is_none() {
             (state.return_time, state.last_response_time) = (Some(now + state.stream_time), None);
-            state.stream_time = (2 * state.stream_time).clamp(self.min_stream_time, MAX_STREAM_TIME);
+            state.stream_time = (2 * state.stream_time.max(request_interval)).clamp(MIN_STREAM_TIME, MAX_STREAM_TIME);
         }
     }
 
@@ -103,16 +94,12 @@ mod tests {
 
     use super::*;
 
-    fn create_reachability() -> Reachability {
-        Reachability::new(Duration::from_secs(3), Duration::from_secs(30))
-    }
-
     /// Runs the tick at `seconds`, in which `responders` answer by UDP, and returns which operators are blocked.
     fn run_tick(reachability: &mut Reachability, seconds: u64, responders: &[Operator]) -> [bool; 2] {
         let now = Time(0) + Duration::from_secs(seconds);
         for operator in Operator::BOTH {
-            reachability.record_request(operator, now);
-            reachability.record_stream(operator, now);
+            reachability.record_request(operator, now, Duration::from_secs(3));
+            reachability.record_stream(operator, now, Duration::from_secs(30));
         }
         responders.iter().for_each(|&operator| reachability.record_udp_response(operator, now));
         reachability.check_timeouts(now + Duration::from_secs(4));
@@ -121,7 +108,7 @@ mod tests {
 
     #[test]
     fn outage_of_one_operator_opens_no_stream_unless_it_has_never_responded() {
-        let mut reachability = create_reachability();
+        let mut reachability = Reachability::default();
         assert_eq!(run_tick(&mut reachability, 0, &[A]), [false, true]);
         assert_eq!(run_tick(&mut reachability, 30, &[A, B]), [false; 2]);
         assert_eq!(run_tick(&mut reachability, 60, &[A]), [false; 2]);
@@ -130,7 +117,7 @@ mod tests {
 
     #[test]
     fn rare_failures_of_udp_do_not_delay_the_return_to_it() {
-        let mut reachability = create_reachability();
+        let mut reachability = Reachability::default();
         for tick_index in 0..100 {
             let is_failing = tick_index % 10 == 0;
             let responders: &[_] = if is_failing { &[] } else { &[A, B] };
@@ -143,8 +130,18 @@ mod tests {
     }
 
     #[test]
+    fn time_on_streams_follows_the_current_tick() {
+        for (request_interval_seconds, expected_seconds) in [(4, 10), (30, 60)] {
+            let mut reachability = Reachability::default();
+            reachability.operators[0].is_blocked = true;
+            reachability.record_stream(A, Time(0), Duration::from_secs(request_interval_seconds));
+            assert_eq!(reachability.operators[0].stream_time, Duration::from_secs(expected_seconds));
+        }
+    }
+
+    #[test]
     fn each_failure_of_udp_delays_the_next_return_to_it() {
-        let (mut reachability, mut ticks) = (create_reachability(), (0..).step_by(30));
+        let (mut reachability, mut ticks) = (Reachability::default(), (0..).step_by(30));
         for expected_seconds in [30, 90, 150, 270] {
             let start = ticks.next().unwrap();
             assert_eq!(run_tick(&mut reachability, start, &[]), [true; 2]);
