@@ -4,6 +4,7 @@ use std::fs::File;
 use std::io::Read;
 use std::net::SocketAddr;
 use std::num::NonZeroU32;
+use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
 use blindlist_client::is_url;
@@ -124,6 +125,15 @@ pub fn read_text(path: &Path) -> Result<Zeroizing<String>, ApiError> {
         return Err(create_invalid_file_error(path, format!("it exceeds {MAX_FILE_SIZE} bytes")));
     }
     Ok(text)
+}
+
+/// Fails unless only its owner can access the file at `path`.
+pub fn check_secret_mode(path: &Path) -> Result<(), ApiError> {
+    let mode = path.metadata().map_err(wrap_file_error("read", path))?.permissions().mode() & 0o777;
+    if mode & 0o077 != 0 {
+        return Err(create_invalid_file_error(path, format!("a secret file has mode {mode:04o}; expected 0600")));
+    }
+    Ok(())
 }
 
 /// Returns the error for the file at `path`.

@@ -4,10 +4,10 @@ use std::fs;
 use std::io;
 use std::net::{IpAddr, SocketAddr};
 use std::num::NonZeroUsize;
-use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
 use blindlist_api::ApiError;
+use blindlist_api::config::check_secret_mode;
 use blindlist_api::error::wrap_file_error;
 use blindlist_protocol::{KeyStatement, LinkProfiles, NodeConfig, NodeSecret, Party, Role, Signed, WorkerLayout};
 use serde::de::DeserializeOwned;
@@ -218,10 +218,7 @@ impl NodeFile {
 
 /// Parses a TOML file that only its owner can access. Errors do not quote the contents.
 pub fn read_secret_toml<T: DeserializeOwned>(path: &Path) -> Result<T, ApiError> {
-    let mode = fs::metadata(path).map_err(wrap_file_error("read", path))?.permissions().mode() & 0o777;
-    if mode & 0o077 != 0 {
-        return Err(create_invalid_file_error(path, format!("a secret file has mode {mode:04o}; expected 0600")));
-    }
+    check_secret_mode(path)?;
     toml::from_str(&read_text(path)?).map_err(|error| {
         let offset = error.span().map_or(0, |span| span.start);
         create_invalid_file_error(path, format!("malformed secret at byte {offset}"))

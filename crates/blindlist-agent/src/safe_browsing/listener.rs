@@ -5,7 +5,7 @@ use std::os::fd::{AsRawFd, OwnedFd};
 use std::process::Command;
 
 use anyhow::{Context, Result, ensure};
-use blindlist_api::config::AgentFile;
+use blindlist_api::config::{AgentFile, check_secret_mode};
 use blindlist_service::TlsAcceptor;
 use listenfd::ListenFd;
 
@@ -55,7 +55,9 @@ impl Listener {
         ensure!(address.ip().is_loopback(), "{name} is {address}; expected a loopback address");
         let authentication = match &file.safe_browsing_certificate_file {
             Some(path) => Authentication::Certificate(
-                TlsAcceptor::read_file(path)
+                check_secret_mode(path)
+                    .map_err(Into::into)
+                    .and_then(|()| TlsAcceptor::read_file(path))
                     .with_context(|| format!("safe_browsing_certificate_file {}", path.display()))?,
             ),
             None if copy.is_some() || (1..FIRST_UNPRIVILEGED_PORT).contains(&address.port()) => {
