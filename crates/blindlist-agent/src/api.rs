@@ -12,11 +12,11 @@ use std::sync::{Arc, Mutex, Weak, mpsc};
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use blindlist_api::agent_api::{Command, Event, Request};
+use blindlist_api::agent_api::{Command, Event, ExpressionHash, Request};
 use blindlist_api::local_socket::{MAX_LINE_SIZE, write_message};
 use blindlist_client::{
-    CallerId, CheckEvent, CheckReport, CheckUpdate, Checker, ClientStatus, EventSink, Protection, ProtectionSink,
-    Refusal, Suspicion,
+    CallerId, CheckEvent, CheckProgress, CheckReport, CheckUpdate, Checker, ClientStatus, EventSink, Protection,
+    ProtectionSink, Refusal, Suspicion,
 };
 use blindlist_runtime::{Time, lock, lower_thread_priority, read_clock};
 use serde::Deserialize;
@@ -33,11 +33,29 @@ struct PendingCheck<'a> {
     /// Absent unless the client has the check.
     caller: Option<CallerId>,
     url: String,
+    /// The client's last [`CheckProgress::FilterMatches`].
+    filter_matches: Vec<ExpressionHash>,
+    /// Whether the connection had asked for [`Event::Waiting`] before this request.
+    reports_wait: bool,
     /// When the request was read.
     start_time: Time,
     reservation: Reservation<'a>,
     /// Protects the connection from eviction.
     guard: RequestGuard<UnixStream>,
+}
+
+impl PendingCheck<'_> {
+    /// Returns the event for `progress`, if it has one of its own.
+    fn record_progress(&mut self, progress: CheckProgress) -> Option<Event> {
+        match progress {
+            CheckProgress::FilterMatches(hashes) => {
+                self.filter_matches = hashes.into_iter().map(ExpressionHash).collect();
+                None
+            }
+            CheckProgress::Waiting if self.reports_wait => Some(Event::Waiting { id: self.id }),
+            _ => None,
+        }
+    }
 }
 
 /// The unanswered checks of a connection, by check ID.
@@ -62,6 +80,8 @@ impl RequestLine {
 /// What a connection's writer must send.
 enum Output {
     Check(CheckEvent),
+    /// With the check ID.
+    Progress(u64, CheckProgress),
     ProtectionChange(Protection),
     VersionChange,
     /// The response to the command that is pending under this check ID.
@@ -75,6 +95,10 @@ impl EventSink for OutputSender {
     fn send_event(&self, event: CheckEvent) {
         // Ignore `SendError`: the connection has failed.
         let _ = self.0.send(Output::Check(event));
+    }
+
+    fn send_progress(&self, check_id: u64, progress: CheckProgress) {
+        let _ = self.0.send(Output::Progress(check_id, progress));
     }
 }
 
@@ -139,13 +163,16 @@ fn read_requests<'a>(
     // Its keys are unique to the connection, so no connection can name the caller of another.
     let caller_hasher = RandomState::new();
     let mut reader = BufReader::new(&connection.socket);
-    let mut is_subscribed = false;
+    let (mut is_subscribed, mut reports_wait) = (false, false);
     for check_id in 0.. {
         let mut reservation = backlog.reserve_request()?;
         let Some(line) = read_request(&mut reader, &mut reservation)? else { break };
         let (guard, start_time) = (connection.begin_request(), read_clock().time);
+        reports_wait |= matches!(line, RequestLine::Command(Command::WatchStatus { reports_waits: true }));
         let add_pending = |id, caller, url| {
-            lock(&pending.0).insert(check_id, PendingCheck { id, caller, url, start_time, reservation, guard });
+            let filter_matches = Vec::new();
+            let check = PendingCheck { id, caller, url, filter_matches, reports_wait, start_time, reservation, guard };
+            lock(&pending.0).insert(check_id, check);
         };
         match line {
             RequestLine::Accepted(Request { id, url, caller }) => {
@@ -153,11 +180,11 @@ fn read_requests<'a>(
                 add_pending(id, Some(caller), url.to_text());
                 checker.submit_check(read_clock(), caller, check_id, url.as_bytes(), &events);
             }
-            RequestLine::Command(Command::WatchStatus) if !is_subscribed => {
+            RequestLine::Command(Command::WatchStatus { .. }) if !is_subscribed => {
                 checker.subscribe_to_protection(Subscription(Arc::downgrade(&events.0)));
                 is_subscribed = true;
             }
-            RequestLine::Command(Command::WatchStatus) => {
+            RequestLine::Command(Command::WatchStatus { .. }) => {
                 add_pending(0, None, String::new());
                 events.0.send(Output::StatusRequest(check_id)).map_err(io::Error::other)?;
             }
@@ -229,18 +256,20 @@ impl<R: BufRead> Read for LineReader<R> {
     }
 }
 
-/// Finds the changes of version on a connection that has had a status event.
+/// Finds the changes of the version and of the prefilter on a connection that has had a status event.
 #[derive(Default)]
 struct StatusWatch {
     reported_version: Option<u64>,
+    reported_filter_version: Option<u64>,
     poll_time: Option<Instant>,
 }
 
 impl StatusWatch {
-    fn create_event(&mut self, status: ClientStatus) -> Event {
+    fn create_event(&mut self, status: ClientStatus, checker: &Checker) -> Event {
         let ClientStatus { protection, version, list_age_seconds, download_fault, storage_fault, .. } = status;
-        *self = Self { reported_version: version, poll_time: Some(Instant::now() + VERSION_POLL_INTERVAL) };
-        Event::Status { protection, version, list_age_seconds, download_fault, storage_fault }
+        let (filter_version, poll_time) = (checker.get_filter_number(), Some(Instant::now() + VERSION_POLL_INTERVAL));
+        *self = Self { reported_version: version, reported_filter_version: filter_version, poll_time };
+        Event::Status { protection, version, filter_version, list_age_seconds, download_fault, storage_fault }
     }
 
     /// Returns `None` once `events` has no sender.
@@ -253,7 +282,9 @@ impl StatusWatch {
             self.poll_time = Some(Instant::now() + VERSION_POLL_INTERVAL);
             // The loss of a version is a change of the protection.
             let version = checker.get_status(read_clock()).version;
-            if version.is_some() && version != self.reported_version {
+            if version.is_some() && version != self.reported_version
+                || checker.get_filter_number() != self.reported_filter_version
+            {
                 return Some(Output::VersionChange);
             }
         }
@@ -278,30 +309,39 @@ fn write_events(
     while let Some(output) = watch.receive_output(events, checker) {
         let CheckEvent { check_id, update, valid_until, threat_type, .. } = match output {
             Output::Check(event) => event,
+            Output::Progress(check_id, progress) => {
+                let event = lock(&pending.0).get_mut(&check_id).and_then(|check| check.record_progress(progress));
+                event.map_or(Ok(()), &mut write_event)?;
+                continue;
+            }
             Output::ProtectionChange(protection) => {
-                write_event(watch.create_event(ClientStatus { protection, ..checker.get_status(read_clock()) }))?;
+                write_event(
+                    watch.create_event(ClientStatus { protection, ..checker.get_status(read_clock()) }, checker),
+                )?;
                 continue;
             }
             Output::VersionChange => {
-                write_event(watch.create_event(checker.get_status(read_clock())))?;
+                write_event(watch.create_event(checker.get_status(read_clock()), checker))?;
                 continue;
             }
             Output::StatusRequest(check_id) => {
-                write_event(watch.create_event(checker.get_status(read_clock())))?;
+                write_event(watch.create_event(checker.get_status(read_clock()), checker))?;
                 lock(&pending.0).remove(&check_id);
                 continue;
             }
         };
-        let Some(id) = lock(&pending.0).get(&check_id).map(|check| check.id) else { continue };
+        let check = lock(&pending.0).get(&check_id).map(|check| (check.id, check.filter_matches.clone()));
+        let Some((id, filter_matches)) = check else { continue };
         match update {
             CheckUpdate::Suspected => {
-                write_event(Event::Suspected { id, version: None, expression: None, threat_type })?
+                write_event(Event::Suspected { id, version: None, expression: None, threat_type, filter_matches })?
             }
             CheckUpdate::FirstMatch { version, found } => write_event(Event::Suspected {
                 id,
                 version: Some(version),
                 expression: Some(found.expression),
                 threat_type,
+                filter_matches,
             })?,
             CheckUpdate::Final(result) => {
                 let Some(PendingCheck { url, start_time, reservation, guard, .. }) = lock(&pending.0).remove(&check_id)
@@ -309,7 +349,7 @@ fn write_events(
                     continue;
                 };
                 let valid_ms = valid_until.map(|time| (time.max(start_time) - start_time).as_millis() as u64);
-                write_event(Event::Result { id, valid_ms, report: CheckReport::new(url, &result) })?;
+                write_event(Event::Result { id, valid_ms, filter_matches, report: CheckReport::new(url, &result) })?;
                 drop((reservation, guard));
             }
         }

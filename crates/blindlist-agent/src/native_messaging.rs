@@ -109,7 +109,7 @@ fn relay_requests(mut input: impl BufRead, mut stream: &UnixStream, pending_work
         for mut message in read_frame(&mut input)? {
             match &mut message {
                 ExtensionMessage::Check(Request { caller, .. }) => *caller = get_site(caller).to_owned(),
-                ExtensionMessage::Command(Command::WatchStatus) => {
+                ExtensionMessage::Command(Command::WatchStatus { .. }) => {
                     pending_work.is_status_requested.store(true, Ordering::SeqCst);
                 }
                 ExtensionMessage::Command(Command::Cancel { .. }) => {}

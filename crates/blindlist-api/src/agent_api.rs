@@ -28,8 +28,12 @@ const RESPONSE_MARGIN: Duration = Duration::from_secs(10);
 #[derive(Clone, Copy, Serialize, Deserialize)]
 #[serde(tag = "command", rename_all = "snake_case")]
 pub enum Command {
-    /// Asks for an [`Event::Status`] now, and at each change of the protection or the version.
-    WatchStatus,
+    /// Asks for an [`Event::Status`] now, and at each change of the protection, the version or the prefilter.
+    WatchStatus {
+        /// Also asks for [`Event::Waiting`], from now on.
+        #[serde(default)]
+        reports_waits: bool,
+    },
     /// Withdraws the unsent lookups of a check of this connection. Its result, usually `cancelled`, still follows.
     Cancel {
         /// That of the [`Request`].
@@ -83,6 +87,10 @@ impl From<Vec<u8>> for UrlBytes {
     }
 }
 
+/// The SHA-256 of an expression that the prefilter has matched, in hexadecimal.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct ExpressionHash(#[serde(with = "hex")] pub [u8; 32]);
+
 /// A line from the agent.
 #[derive(Clone, Serialize, Deserialize)]
 #[serde(tag = "event", rename_all = "snake_case")]
@@ -102,6 +110,8 @@ pub enum Event {
     Status {
         protection: Protection,
         version: Option<u64>,
+        /// The version of the prefilter that checks meet.
+        filter_version: Option<u64>,
         list_age_seconds: Option<u64>,
         download_fault: Option<DownloadFault>,
         storage_fault: Option<StorageFault>,
@@ -115,12 +125,18 @@ pub enum Event {
         expression: Option<String>,
         #[serde(default, skip_serializing_if = "Option::is_none")]
         threat_type: Option<ThreatType>,
+        #[serde(default, skip_serializing_if = "Vec::is_empty")]
+        filter_matches: Vec<ExpressionHash>,
     },
+    /// See [`CheckProgress::Waiting`](blindlist_client::CheckProgress::Waiting) and [`Command::WatchStatus`].
+    Waiting { id: u64 },
     /// The last event of a check. An answer's version expires `valid_ms` after the agent has read the request.
     Result {
         id: u64,
         #[serde(default, skip_serializing_if = "Option::is_none")]
         valid_ms: Option<u64>,
+        #[serde(default, skip_serializing_if = "Vec::is_empty")]
+        filter_matches: Vec<ExpressionHash>,
         #[serde(flatten)]
         report: CheckReport,
     },
@@ -305,9 +321,9 @@ impl CheckStream {
                 (id, Err(Suspicion::new_verified(threat_type)))
             }
             Some(Event::Suspected { id, threat_type, .. }) => (id, Err(Suspicion::new(threat_type))),
-            Some(Event::Result { id, report, valid_ms }) => (id, Ok((report, valid_ms))),
+            Some(Event::Result { id, report, valid_ms, .. }) => (id, Ok((report, valid_ms))),
             Some(Event::Error { message }) => return Err(io::Error::other(message)),
-            Some(Event::Hello { .. } | Event::Status { .. }) | None => {
+            Some(Event::Hello { .. } | Event::Status { .. } | Event::Waiting { .. }) | None => {
                 return Err(io::Error::other("it closed the connection"));
             }
         };

@@ -71,8 +71,8 @@ pub use prefilter::{
 };
 pub use protection::{Protection, ProtectionCause, ProtectionSink};
 pub use result::{
-    CallerId, CheckEvent, CheckReport, CheckResult, CheckStatus, CheckUpdate, Decision, EventSink, Match, Refusal,
-    RefusalCode, Suspicion,
+    CallerId, CheckEvent, CheckProgress, CheckReport, CheckResult, CheckStatus, CheckUpdate, Decision, EventSink,
+    Match, Refusal, RefusalCode, Suspicion,
 };
 pub use slots::SlotCounters;
 pub use status::ClientStatus;

@@ -250,10 +250,24 @@ pub struct CheckEvent {
     pub update: CheckUpdate,
 }
 
+/// What the prefilter has shown about a check that it does not answer.
+#[derive(Clone, Debug, PartialEq, Eq)]
+#[non_exhaustive]
+pub enum CheckProgress {
+    /// The SHA-256 of each expression that it matches, even if the cache proves that false. The updates that rest on
+    /// these matches follow, and a later prefilter can replace them.
+    FilterMatches(Vec<[u8; 32]>),
+    /// The check waits for slots or a version and is not suspected: the prefilter has been read, or there is none.
+    Waiting,
+}
+
 /// Takes the events of checks.
 pub trait EventSink: Send + 'static {
     /// Queues `event` and returns at once. The link thread calls it while it holds the client's locks.
     fn send_event(&self, event: CheckEvent);
+
+    /// Like [`send_event`](Self::send_event), for a program that acts before the final update. The default ignores it.
+    fn send_progress(&self, _check_id: u64, _progress: CheckProgress) {}
 }
 
 impl EventSink for Sender<CheckEvent> {

@@ -12,7 +12,7 @@ use super::{Answer, FreshVersion, Hash, LookupTarget};
 use crate::answered_version::AnsweredVersion;
 use crate::versions::RUN_SLOT_COUNT;
 use crate::view::ReadMatches;
-use crate::{CallerId, CheckEvent, CheckResult, CheckUpdate, EventSink, Refusal, Suspicion};
+use crate::{CallerId, CheckEvent, CheckProgress, CheckResult, CheckUpdate, EventSink, Refusal, Suspicion};
 
 /// A check weighs one more for each this many bytes of its URL, so that the weight limit bounds memory.
 const BYTES_PER_WEIGHT: usize = 1024;
@@ -58,6 +58,9 @@ pub(crate) struct Check {
     hashes: Vec<Hash>,
     /// What the prefilter matched when the check was last planned, unless it is cancelled or verified to be absent.
     pub filter_matches: Vec<PrefixMatch>,
+    /// Whether the last plan has preceded a prefilter that is being loaded, so that `filter_matches` says nothing.
+    pub is_filter_pending: bool,
+    has_reported_wait: bool,
     /// Whether the plan has applied the exceptions of the version that it looks up.
     pub has_applied_exceptions: bool,
     pub start_time: Time,
@@ -112,6 +115,8 @@ impl Check {
             defect,
             hashes: expressions.map(|expression| hash_expression(&expression)).collect(),
             filter_matches: Vec::new(),
+            is_filter_pending: false,
+            has_reported_wait: false,
             has_applied_exceptions: false,
             url,
             start_time: Time(0),
@@ -182,6 +187,22 @@ impl Check {
             let is_open = |index: usize| targets.iter().any(|target| target.hash == self.hashes[index]);
             self.filter_matches.retain(|found| is_open(found.expression_index));
             self.cancel_filter_matches(&Vec::from(self.findings.get_exception_indices()));
+        }
+    }
+
+    /// Sends [`CheckProgress::FilterMatches`] if there are any.
+    pub(super) fn report_filter_matches(&self) {
+        if !self.filter_matches.is_empty() {
+            let hashes = self.filter_matches.iter().map(|found| self.hashes[found.expression_index]);
+            self.events.send_progress(self.id, CheckProgress::FilterMatches(hashes.collect()));
+        }
+    }
+
+    /// Sends [`CheckProgress::Waiting`] once, if that describes a check that the queue has accepted.
+    pub(super) fn report_wait(&mut self) {
+        if !self.is_filter_pending && !self.suspicion.is_suspected && !self.has_reported_wait {
+            self.has_reported_wait = true;
+            self.events.send_progress(self.id, CheckProgress::Waiting);
         }
     }
 

@@ -132,6 +132,7 @@ impl CheckQueue {
     pub fn submit_check(&mut self, now: Time, mut check: Check, mut targets: Option<Vec<LookupTarget>>) {
         let version = self.version.number;
         check.start_attempt(version, targets.as_deref().unwrap_or_default());
+        check.report_filter_matches();
         let caller_id = check.caller;
         let create_lookup = |target| Lookup { caller: caller_id, version, target, detail_stripe: None };
         let mut details = Vec::new();
@@ -162,6 +163,7 @@ impl CheckQueue {
         if let Err(reason) = self.admit_check(now, &mut check, targets.as_deref().unwrap_or_default()) {
             return check.send_refusal(now, reason);
         }
+        check.report_wait();
         self.next_serial += 1;
         let check_serial = *check.serial.get_or_insert(self.next_serial);
         check.attempt += 1;

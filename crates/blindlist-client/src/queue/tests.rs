@@ -10,7 +10,7 @@ use blindlist_table::{Record, RecordKind, ThreatType};
 use blindlist_url::{CanonicalUrl, hash_expression};
 
 use super::*;
-use crate::{CheckEvent, CheckResult, CheckUpdate, Suspicion};
+use crate::{CheckEvent, CheckProgress, CheckResult, CheckUpdate, EventSink, Suspicion};
 
 const TIMEOUT: Duration = Duration::from_secs(3);
 
@@ -111,6 +111,36 @@ fn idle_caller_may_check_a_url_whose_canonical_form_exceeds_the_weight_limit() {
     let lookups = fixture.take_lookups(30);
     fixture.answer(&lookups);
     assert_eq!(fixture.take_outcomes(), [(0, Ok(1))]);
+}
+
+#[derive(Clone)]
+struct ProgressSink(Sender<CheckProgress>);
+
+impl EventSink for ProgressSink {
+    fn send_event(&self, _: CheckEvent) {}
+
+    fn send_progress(&self, _: u64, progress: CheckProgress) {
+        self.0.send(progress).unwrap();
+    }
+}
+
+#[test]
+fn wait_is_reported_once_and_only_after_a_prefilter_without_a_match() {
+    let filter_matches = CheckProgress::FilterMatches(vec![hash_expression("a.test/")]);
+    let cases =
+        [(false, false, vec![CheckProgress::Waiting]), (true, false, vec![]), (false, true, vec![filter_matches; 2])];
+    for (is_filter_pending, has_match, expected) in cases {
+        let (mut fixture, (sender, progress)) = (Fixture::new(10), mpsc::channel());
+        let target = blindlist_url::CheckTarget::parse(b"a.test").unwrap();
+        let mut check = Check::new(0, CallerId(0), target, fixture.now + TIMEOUT, ProgressSink(sender));
+        check.is_filter_pending = is_filter_pending;
+        if has_match {
+            match_every_expression(&mut check);
+        }
+        fixture.plan_check(check);
+        fixture.set_version(2);
+        assert_eq!(Vec::from_iter(progress.try_iter()), expected);
+    }
 }
 
 #[test]

@@ -45,6 +45,8 @@ pub(crate) struct ClientState {
     pub store: Arc<dyn ClientStore>,
     pub filters: SharedFilters,
     pub reads: Arc<PendingReads>,
+    /// Whether the loader has yet to install the prefilter of the state directory, or to find that there is none.
+    pub is_stored_filter_pending: AtomicBool,
     /// Whether the program has reported a change of network that the link thread has not handled.
     pub has_network_change: AtomicBool,
     /// Without links, returns whether the device has got another address or has been suspended since the last call.
@@ -133,6 +135,7 @@ impl ClientState {
             store,
             filters: options.shared_filters.clone(),
             reads: Arc::default(),
+            is_stored_filter_pending: false.into(),
             has_network_change: false.into(),
             poll_network: OnceLock::new(),
             is_stopped: false.into(),
@@ -218,6 +221,8 @@ impl ClientState {
                 CheckPlan::Lookups(targets) => Some(targets),
                 CheckPlan::Wait => None,
             };
+            check.is_filter_pending = view.get_filter().is_none()
+                && (targets.is_none() || self.is_stored_filter_pending.load(Ordering::SeqCst));
             let mut state = lock(&self.state);
             if lock(&self.view).get_revision() == view.get_revision() {
                 let previous_deadline = state.queue.get_next_deadline();

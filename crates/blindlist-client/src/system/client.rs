@@ -79,6 +79,7 @@ impl Client {
         let (config, is_loader_interrupted) = (config.clone().into(), Arc::default());
         let mut client = Self { checker, config, is_loader_interrupted, threads: Vec::new(), _directory: directory };
         *lock(&shared.filter_sources) = sources;
+        shared.is_stored_filter_pending.store(has_loader && file_store.is_some(), Ordering::SeqCst);
         shared.reads.client.get_or_init(|| (Arc::downgrade(&shared), read_clock));
         let Some(node) = node else { return client.start_without_links(file_store, fetcher) };
         let loader_flag = has_loader.then(|| Arc::clone(&client.is_loader_interrupted));

@@ -2,7 +2,7 @@
 
 use std::io;
 use std::panic::{AssertUnwindSafe, catch_unwind};
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, mpsc};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
@@ -130,6 +130,7 @@ impl LoaderTask {
                 .load_filter(&shared.trust)
                 .into_iter()
                 .for_each(|filter| install_stored_filter(&shared, &loader, filter));
+            shared.is_stored_filter_pending.store(false, Ordering::SeqCst);
         }
         if !shared.has_links {
             shared.refuse_checks_without_links(read_clock().time);

@@ -2,11 +2,12 @@
 
 use std::io::{BufRead, BufReader, Write};
 use std::net::Shutdown;
+use std::os::unix::net::UnixStream;
 use std::sync::mpsc;
 use std::time::Duration;
 
 use blindlist_api::ProcessName;
-use blindlist_api::local_socket::connect_socket;
+use blindlist_api::local_socket::{connect_socket, write_message};
 use blindlist_client::ProtectionCause::{LinksDisabled, Stopped};
 use blindlist_client::{CallerId, CheckResult, Client, ClientOptions, Protection, Refusal};
 use blindlist_deploy::config::{AgentFile, read_toml};
@@ -33,10 +34,7 @@ pub fn get_agent_details(fixture: &Fixture) -> Value {
 #[test]
 fn socket_reports_each_change_of_the_protection() {
     let fixture = Fixture::start_cluster("--synthetic 100 --prefilter");
-    let mut stream = connect_socket(&fixture.open_cluster().get_api_socket(ProcessName::Agent)).unwrap();
-    stream.set_read_timeout(Some(TIMEOUT)).unwrap();
-    let lines = BufReader::new(stream.try_clone().unwrap()).lines();
-    let mut events = lines.skip(1).map(|line| serde_json::from_str::<Value>(&line.unwrap()).unwrap());
+    let (mut stream, mut events) = send_requests(&fixture, &[]);
     let mut wait_for_protection = |expected: Value| events.find(|event| event["protection"] == expected).unwrap();
     stream.write_all(WATCH_COMMAND).unwrap();
     let status = wait_for_protection(json!({"state": "protected"}));
@@ -48,6 +46,46 @@ fn socket_reports_each_change_of_the_protection() {
     // A repeated command gets a response, and the subscription does not keep the connection open.
     stream.write_all(WATCH_COMMAND).and_then(|()| stream.shutdown(Shutdown::Write)).unwrap();
     assert_eq!(events.last().unwrap()["event"], "status");
+}
+
+/// Sends `requests` to the agent, and returns the events that follow its `hello`.
+fn send_requests(fixture: &Fixture, requests: &[Value]) -> (UnixStream, impl Iterator<Item = Value> + use<>) {
+    let mut stream = connect_socket(&fixture.open_cluster().get_api_socket(ProcessName::Agent)).unwrap();
+    stream.set_read_timeout(Some(TIMEOUT)).unwrap();
+    requests.iter().for_each(|request| write_message(&mut stream, request).unwrap());
+    let lines = BufReader::new(stream.try_clone().unwrap()).lines();
+    (stream, lines.skip(1).map(|line| serde_json::from_str::<Value>(&line.unwrap()).unwrap()))
+}
+
+#[test]
+fn socket_names_the_matches_of_the_prefilter_also_in_a_cached_result() {
+    let fixture = Fixture::start_cluster("--synthetic 100 --prefilter");
+    wait_until("the agent is protected", || get_agent_details(&fixture)["protection"]["state"] == "protected");
+    let (mut stream, mut events) = send_requests(&fixture, &[]);
+    let expected = json!([hex::encode(blindlist_url::hash_expression("listed-1.example/"))]);
+    for (url, expected) in
+        [("listed-1.example/a", &expected), ("listed-1.example/b", &expected), ("a.test", &Value::Null)]
+    {
+        write_message(&mut stream, &json!({"id": 1, "url": url})).unwrap();
+        let is_last = |event: Value| {
+            assert_eq!(&event["filter_matches"], expected, "{event}");
+            event["event"] == "result"
+        };
+        assert!(events.any(is_last));
+    }
+}
+
+#[test]
+fn socket_reports_a_wait_for_lookups_only_on_request() {
+    let fixture = Fixture::start_cluster("--synthetic 100");
+    assert_eq!(fixture.check_urls("a.test"), ["not_listed"]);
+    for (reports_waits, expected) in [(true, ["waiting", "result"].as_slice()), (false, &["result"])] {
+        let command = json!({"command": "watch_status", "reports_waits": reports_waits});
+        let (stream, events) = send_requests(&fixture, &[command, json!({"id": 1, "url": "b.test"})]);
+        stream.shutdown(Shutdown::Write).unwrap();
+        let names = events.map(|event| event["event"].clone()).filter(|name| name != "status");
+        assert_eq!(Vec::from_iter(names), expected);
+    }
 }
 
 #[test]
@@ -78,6 +116,8 @@ fn agent_without_links_follows_the_static_files_and_sends_no_datagram() {
     restart_agent(&fixture, |config| config.replace("../../data/", "") + options);
     wait_for_cause("links_disabled");
     assert_eq!(list_suspected(), [true, false]);
+    let (_stream, mut statuses) = send_requests(&fixture, &[json!({"command": "watch_status"})]);
+    assert!(statuses.next().unwrap()["filter_version"].is_u64());
 
     fixture.write_file(
         "update.jsonl",
@@ -85,6 +125,7 @@ fn agent_without_links_follows_the_static_files_and_sends_no_datagram() {
     );
     let version = fixture.run_json("publish --update update.jsonl")["version"].clone();
     wait_until("the prefilter is updated", || get_agent_details(&fixture)["filter_version"] == version);
+    assert!(statuses.any(|status| status["filter_version"] == version));
     wait_for_cause("links_disabled");
     assert_eq!(list_suspected(), [false, true]);
     let report = fixture.open_cluster().get_process_status(ProcessName::Agent).unwrap().report.unwrap();
