@@ -41,6 +41,26 @@ fn parse_expressions(url: &str) -> Result<Vec<String>, SourceError> {
     Ok(parse_entry(url)?.list_urls().map(CanonicalUrl::get_entry_expression).collect())
 }
 
+impl Catalog {
+    /// Returns whether the allowlist or a hold keeps `hash` unlisted, whatever its sources state.
+    pub(crate) fn hides_entry(&self, hash: &Hash) -> bool {
+        self.allowlist.contains_key(hash) || self.held.contains_key(hash)
+    }
+
+    /// Allows `expression` until `expiry_time` or for good, and never shortens an earlier decision.
+    pub(crate) fn add_allowed_url(&mut self, hash: Hash, expression: String, expiry_time: Option<u64>) {
+        let is_new = self.allowlist.insert(hash, expression).is_none();
+        let previous_time = self.expiry.allowlist.remove(&hash).or(is_new.then_some(0));
+        self.expiry.allowlist.extend(expiry_time.zip(previous_time).map(|(new, previous)| (hash, new.max(previous))));
+    }
+
+    pub(crate) fn remove_allowed_url(&mut self, hash: &Hash) {
+        self.allowlist.remove(hash);
+        self.expiry.allowlist.remove(hash);
+        self.requested_expressions.remove(hash);
+    }
+}
+
 impl Sources<'_> {
     /// Returns the allowlisted expressions in alphabetical order.
     pub fn list_allowlist(&self) -> Vec<String> {
@@ -54,7 +74,7 @@ impl Sources<'_> {
         self.catalog.held.values().cloned().collect()
     }
 
-    /// Adds URLs to the allowlist, for `lifetime_seconds` or for good.
+    /// Adds URLs to the allowlist, for `lifetime_seconds` or for good. A URL that is there for longer stays that long.
     ///
     /// Fails if an entry that no exception cancels would still list one of them. Also
     /// returns the expressions that are not listed anyway.
@@ -67,13 +87,11 @@ impl Sources<'_> {
         let urls: Vec<_> = locations.iter().flat_map(Location::list_urls).collect();
         let mut catalog = self.catalog.clone();
         let mut hashes: Vec<_> = urls.iter().map(|url| hash_expression(url.as_entry_expression())).collect();
-        catalog.allowlist.extend(hashes.iter().copied().zip(urls.iter().map(|url| url.get_entry_expression())));
         for (url, hash) in urls.iter().zip(&hashes) {
-            catalog.expiry.allowlist.remove(hash);
-            catalog.expiry.allowlist.extend(self.compute_expiry_time(lifetime_seconds).map(|time| (*hash, time)));
-            let canonical = list_expressions(url.as_entry_expression());
-            for expression in url.get_expressions().into_iter().filter(|expression| !canonical.contains(expression)) {
-                catalog.requested_expressions.entry(*hash).or_default().insert(expression);
+            catalog.add_allowed_url(*hash, url.get_entry_expression(), self.compute_expiry_time(lifetime_seconds));
+            let is_uncancelled = |parent: &String| !url.is_entry_cancelled(parent, url.as_entry_expression());
+            for parent in url.get_expressions().into_iter().filter(is_uncancelled) {
+                catalog.requested_expressions.entry(*hash).or_default().insert(parent);
             }
         }
         let stays_listed = |expression: &String| {
@@ -136,9 +154,7 @@ impl Sources<'_> {
                 has_delete |= statements.has_delete();
                 has_removable_delete |= statements.has_delete() && !statements.is_delete_retained;
                 keeps_delete.insert(hash, is_allowlisted || statements.is_delete_retained);
-                catalog.allowlist.remove(&hash);
-                catalog.expiry.allowlist.remove(&hash);
-                catalog.requested_expressions.remove(&hash);
+                catalog.remove_allowed_url(&hash);
             }
             if !is_allowlisted && !has_removable_delete {
                 let expression = expressions.swap_remove(0);

@@ -77,7 +77,7 @@ pub(crate) struct Catalog {
     /// The expression of each allowlisted hash.
     pub allowlist: BTreeMap<Hash, String>,
     pub held: BTreeMap<Hash, HeldEntry>,
-    /// For an allowlisted hash, the further expressions that its URLs have through their paths before decoding.
+    /// For an allowlisted hash, the expressions of its URLs that no exception cancels, since a path has two readings.
     pub requested_expressions: BTreeMap<Hash, BTreeSet<String>>,
     /// Whether a publication has replaced the whole list.
     pub has_replacement: bool,
@@ -90,6 +90,8 @@ pub(crate) struct Catalog {
     pub expiry: ExpiryTimes,
     /// Whether every edit is refused, so that an export stays complete.
     pub is_frozen: bool,
+    /// By feed name, the content digest of the file whose delayed changes a rollback has rejected.
+    pub rejected_files: BTreeMap<String, [u8; 32]>,
 }
 
 impl Catalog {
@@ -115,6 +117,7 @@ impl Catalog {
             has_domain_list: ReservedKey::HasDomainList.read_value(metadata)?,
             expiry: ReservedKey::Expiry.read_value(metadata)?,
             is_frozen: ReservedKey::IsFrozen.read_value(metadata)?,
+            rejected_files: ReservedKey::RejectedFiles.read_value(metadata)?,
             exceptions: ReservedKey::Exceptions.read_value(metadata)?,
             exception_overrides: ReservedKey::ExceptionOverrides.read_value(metadata)?,
         })
@@ -131,6 +134,7 @@ impl Catalog {
             ReservedKey::HasDomainList.encode_value(&self.has_domain_list),
             ReservedKey::Expiry.encode_value(&self.expiry),
             ReservedKey::IsFrozen.encode_value(&self.is_frozen),
+            ReservedKey::RejectedFiles.encode_value(&self.rejected_files),
             ReservedKey::Feeds.encode_value(&self.feeds),
             ReservedKey::RemovedFeeds.encode_value(&self.removed_feeds),
             ReservedKey::Settings.encode_value(&self.settings),

@@ -64,8 +64,8 @@ fn convert_change((change, expression): (&Change, Box<str>)) -> StatedEntry {
 }
 
 impl Contents {
-    /// Of several `changes` with one hash, the last takes effect. `expressions[i]` is that of `changes[i]`; an empty or
-    /// missing one is unknown. An exception needs its expression.
+    /// Of several `changes` with one hash, the last takes effect, except that an exception keeps an earlier delete.
+    /// `expressions[i]` is that of `changes[i]`; an empty or missing one is unknown. An exception needs its expression.
     pub fn new(changes: Vec<Change>, mut expressions: Vec<Box<str>>) -> Result<Self, SourceError> {
         expressions.resize(changes.len(), Box::default());
         let is_exception = |change: &Change| get_upsert(change).is_some_and(is_exception);
@@ -85,10 +85,12 @@ impl Contents {
                 exceptions.remove(&**expression);
             }
         }
-        let mut entries: Vec<_> = changes.par_iter().zip(expressions).rev().map(convert_change).collect();
+        let changes = changes.par_iter().zip(expressions).rev().filter(|(change, _)| !is_exception(change));
+        let mut entries: Vec<_> = changes.map(convert_change).collect();
         entries.par_sort_by_key(|entry| entry.hash);
         entries.dedup_by_key(|entry| entry.hash);
-        entries.retain(|entry| !exceptions.contains(&*entry.expression));
+        let exception_hashes: BTreeSet<_> = exceptions.iter().map(|expression| hash_expression(expression)).collect();
+        entries.retain(|entry| entry.value.is_none() || !exception_hashes.contains(&entry.hash));
         Ok(Self { entries, exceptions })
     }
 

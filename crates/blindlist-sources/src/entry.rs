@@ -10,6 +10,7 @@ use serde::{Deserialize, Deserializer, Serialize};
 
 use crate::catalog::{Catalog, SourceId};
 use crate::reserved_keys::is_reserved_key;
+use crate::statements::{BaseStatement, Decision, Expiry, Origin, Statements};
 use crate::{Hash, SourceError};
 
 /// A longer detail that equals that of the entry's record is stored only in the table. That halves the replicated bytes
@@ -74,97 +75,56 @@ impl RecordValue {
     }
 }
 
-/// The source of a [`BaseStatement`].
-#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) enum Origin {
-    /// The first list. The statement ends when a feed lists the entry.
-    Unattributed,
-    /// A replacement of the whole list, at a time when no feed had the entry.
-    Replacement,
-    /// A decision on this entry.
-    Update,
-}
-
-/// A record, or a delete, that comes from no feed.
-#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct BaseStatement {
-    pub origin: Origin,
-    pub value: Option<RecordValue>,
-}
-
-/// What the sources other than feeds and the allowlist state about an entry.
-#[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Statements {
-    pub base: Option<BaseStatement>,
-    /// The record, or its absence, under an [`Override::Temporary`].
-    pub temporary: Option<Option<RecordValue>>,
-    /// Whether the entry, while it is not listed, is exempt from the hold of popular sites.
-    pub is_approved: bool,
-    /// Whether `allow --remove` has kept the entry's delete, so that a repetition of that command must keep it too.
-    /// It is a separate part of the [`Entry`], so that the encoding of the other fields stays the same.
-    #[serde(skip)]
-    pub is_delete_retained: bool,
-    /// When `base` ends, in Unix seconds. It is stored in the [`Header`].
-    #[serde(skip)]
-    pub expiry_time: Option<u64>,
-    /// What `base` was before it had an `expiry_time`, and is again afterwards. It is a separate part too.
-    #[serde(skip)]
-    pub permanent_base: Option<BaseStatement>,
-}
-
 impl Statements {
     /// Returns the statements that follow from the table's `record`, and that therefore are not stored.
     fn infer(kind: Option<Override>, default_origin: Option<Origin>, record: Option<&Record>) -> Self {
         let value = record.and_then(RecordValue::from_record);
-        let origin = match kind {
-            Some(Override::Temporary) => return Self { temporary: Some(value), ..Self::default() },
-            Some(Override::Manual) => Some(Origin::Update),
-            None => default_origin.filter(|_| value.is_some()),
+        let decision = match (kind, default_origin) {
+            (Some(Override::Temporary), _) => Decision { base: None, temporary: Some(value) },
+            (Some(Override::Manual), _) => Decision::new(Origin::Update, value),
+            (None, Some(origin)) if value.is_some() => Decision::new(origin, value),
+            (None, _) => Decision::default(),
         };
-        Self { base: origin.map(|origin| BaseStatement { origin, value }), ..Self::default() }
+        Self { decision, ..Self::default() }
+    }
+}
+
+impl Decision {
+    /// Returns the trailing parts of an entry that has this decision after an expiry.
+    ///
+    /// The first is the base statement. Without one it is the override as a statement of the first list, which has
+    /// nearly its effect in a release that reads no further part. The second says which it is, and has the override.
+    fn encode_permanent(&self) -> Vec<u8> {
+        let override_base = self.temporary.clone().map(|value| BaseStatement { origin: Origin::Unattributed, value });
+        let value = match (self.base.as_ref().or(override_base.as_ref()), &self.temporary) {
+            (Some(base), Some(temporary)) => postcard::to_stdvec(&(base, self.base.is_some(), temporary)),
+            (Some(base), None) => postcard::to_stdvec(base),
+            (None, _) => Ok(Vec::new()),
+        };
+        value.expect("a Vec has no size limit")
     }
 
-    pub fn get_override(&self) -> Option<Override> {
-        let is_manual = self.base.as_ref().is_some_and(|base| base.origin != Origin::Unattributed);
-        if self.temporary.is_some() { Some(Override::Temporary) } else { is_manual.then_some(Override::Manual) }
+    fn decode_permanent(mut parts: &[u8]) -> postcard::Result<Self> {
+        let base = take_part(&mut parts)?;
+        let (has_base, temporary) = take_part(&mut parts)?.unzip();
+        Ok(Self { base: base.filter(|_| has_base != Some(false)), temporary })
     }
 
-    pub fn has_manual_record(&self) -> bool {
-        self.base.as_ref().is_some_and(|base| base.origin != Origin::Unattributed && base.value.is_some())
-    }
-
-    pub fn has_record(&self) -> bool {
-        self.temporary.as_ref().or(self.base.as_ref().map(|base| &base.value)).is_some_and(Option::is_some)
-    }
-
-    pub fn has_delete(&self) -> bool {
-        self.base.as_ref().is_some_and(|base| base.value.is_none()) || self.temporary == Some(None)
-    }
-
-    /// Ends a manual or temporary delete.
-    pub fn remove_deletes(&mut self) {
-        while self.base.as_ref().is_some_and(|base| base.value.is_none()) {
-            self.end_base();
-        }
-        self.temporary.take_if(|value| value.is_none());
-    }
-
-    /// Ends `base`, so that any permanent statement below it applies again.
-    pub fn end_base(&mut self) {
-        (self.base, self.expiry_time) = (self.permanent_base.take(), None);
-    }
-
-    /// Ends the statement of the first list.
-    pub fn end_unattributed(&mut self) {
-        for statement in [&mut self.base, &mut self.permanent_base] {
-            statement.take_if(|base| base.origin == Origin::Unattributed);
-        }
-    }
-
-    /// Ends the statements that are not manual.
-    pub fn retain_manual(&mut self) {
-        self.end_unattributed();
-        self.temporary = None;
+    /// Returns the record that this decision gives an entry with `listings`. Ends an override with which they agree.
+    pub fn derive_value(&mut self, listings: &[Listing<'_>]) -> Option<RecordValue> {
+        let best = listings.iter().max_by_key(|listing| get_specificity(listing.threat_type, &listing.detail));
+        let from_feeds =
+            best.map(|listing| RecordValue { threat_type: listing.threat_type, detail: (*listing.detail).into() });
+        let value = match self.base.as_ref().map(|base| &base.value) {
+            // A bare URL states only that the entry is listed.
+            Some(Some(value)) if value.threat_type == ThreatType::Other && value.detail.is_empty() => {
+                from_feeds.filter(|value| value.threat_type != ThreatType::Other).or(Some(value.clone()))
+            }
+            Some(value) => value.clone(),
+            None => from_feeds,
+        };
+        self.temporary.take_if(|temporary| *temporary == value);
+        self.temporary.clone().unwrap_or(value)
     }
 }
 
@@ -175,7 +135,7 @@ pub(crate) struct Header<'a> {
     pub expression: &'a str,
     /// In Unix seconds. `None` if the entry has not been listed, or already was when it got its expression.
     pub first_listed: Option<u64>,
-    /// The stored value of [`Statements::expiry_time`].
+    /// The stored value of [`Expiry::time`].
     pub expiry_time: Option<u64>,
     /// As of the stored value. They spare a scan the table and the other parts.
     flags: u8,
@@ -227,8 +187,8 @@ impl<'a> Header<'a> {
 /// The state of one hash.
 ///
 /// Its metadata value has any [`Header`], the listings and the [`Override`], then the IDs of the feeds whose detail is
-/// that of the record, then the [`Statements`], `is_delete_retained` and `permanent_base`. Trailing parts are omitted if they
-/// follow from the table, so the usual entry without a feed has only its header.
+/// that of the record, then the [`Statements`], `is_delete_retained` and [`Expiry::permanent`]. Trailing parts are omitted
+/// if they follow from the table, so the usual entry without a feed has only its header.
 #[derive(Default)]
 pub(crate) struct Entry<'a> {
     pub header: Header<'a>,
@@ -271,23 +231,22 @@ impl<'a> Entry<'a> {
         let mut statements = take_part(&mut value)?
             .unwrap_or_else(|| Statements::infer(kind, listings.is_empty().then_some(default_origin), record.as_ref()));
         statements.is_delete_retained = take_part(&mut value)?.unwrap_or_default();
-        statements.permanent_base = take_part(&mut value)?;
-        statements.expiry_time = header.expiry_time;
+        let permanent = Decision::decode_permanent(value)?;
+        statements.expiry = header.expiry_time.map(|time| Expiry { time, permanent });
         Ok(Self { header, listings, statements })
     }
 
     /// Returns the value for a table in which the entry has `record`.
     pub fn encode(mut self, default_origin: Origin, record: Option<&Record>) -> Vec<u8> {
         let Header { expression, first_listed, .. } = self.header;
-        let is_update = self.statements.base.as_ref().is_some_and(|base| base.origin == Origin::Update);
-        let expiry_time = self.statements.expiry_time.take().filter(|_| is_update);
-        self.statements.permanent_base.take_if(|_| expiry_time.is_none());
+        let (expiry_time, permanent) =
+            self.statements.expiry.take().map(|expiry| (expiry.time, expiry.permanent)).unzip();
         let flags = HEADER_FLAG
             | EXPRESSION_FLAG
             | if expiry_time.is_some() { EXPIRY_FLAG } else { 0 }
             | if record.is_some() { LISTED_FLAG } else { 0 }
-            | if self.statements.temporary.is_some() { TEMPORARY_FLAG } else { 0 };
-        let state = self.encode_state(default_origin, record);
+            | if self.statements.decision.temporary.is_some() { TEMPORARY_FLAG } else { 0 };
+        let state = self.encode_state(default_origin, record, &permanent.unwrap_or_default());
         if (expression.is_empty() && expiry_time.is_none()) || (state.is_empty() && record.is_none()) {
             return state;
         }
@@ -299,11 +258,11 @@ impl<'a> Entry<'a> {
 
     /// Returns the sources that have a record for the entry, apart from a rollback.
     pub fn list_source_ids(&self) -> impl Iterator<Item = SourceId> {
-        let base = self.statements.base.iter().filter(|base| base.value.is_some()).map(|_| SourceId::Publication);
+        let base = self.statements.decision.get_record_origin().map(|_| SourceId::Publication);
         self.listings.iter().map(|listing| SourceId::Feed(listing.feed_id)).chain(base)
     }
 
-    fn encode_state(self, default_origin: Origin, record: Option<&Record>) -> Vec<u8> {
+    fn encode_state(self, default_origin: Origin, record: Option<&Record>, permanent: &Decision) -> Vec<u8> {
         let Self { mut listings, mut statements, .. } = self;
         statements.is_delete_retained &= statements.has_delete();
         let default_origin = listings.is_empty().then_some(default_origin);
@@ -317,10 +276,10 @@ impl<'a> Entry<'a> {
             feed_ids.push(listing.feed_id);
         }
         let kind = statements.get_override();
-        let value = if let Some(base) = &statements.permanent_base {
-            postcard::to_stdvec(&(listings, kind, feed_ids, &statements, statements.is_delete_retained, base))
-        } else if statements.is_delete_retained {
-            postcard::to_stdvec(&(listings, kind, feed_ids, statements, true))
+        let permanent_parts = permanent.encode_permanent();
+        let value = if statements.is_delete_retained || !permanent_parts.is_empty() {
+            let value = postcard::to_stdvec(&(listings, kind, feed_ids, &statements, statements.is_delete_retained));
+            value.map(|value| [value, permanent_parts].concat())
         } else if statements != Statements::infer(kind, default_origin, record) {
             postcard::to_stdvec(&(listings, kind, feed_ids, statements))
         } else if feed_ids.is_empty() {
@@ -331,8 +290,13 @@ impl<'a> Entry<'a> {
         value.expect("a Vec has no size limit")
     }
 
-    /// Sets or removes the listing of the feed `feed_id`, and returns whether that is a change.
-    pub fn set_listing(&mut self, feed_id: u32, listing: Option<Listing<'a>>) -> bool {
+    pub fn find_listing(&self, feed_id: u32) -> Option<&Listing<'a>> {
+        self.listings.iter().find(|listing| listing.feed_id == feed_id)
+    }
+
+    /// Sets or removes the listing of the feed `feed_id`, and ends what yields to that. Returns whether it is a change.
+    pub fn apply_listing(&mut self, feed_id: u32, listing: Option<Listing<'a>>) -> bool {
+        let is_withdrawal = listing.is_none();
         match (self.listings.binary_search_by_key(&feed_id, |listing| listing.feed_id), listing) {
             (Ok(index), Some(listing)) if self.listings[index] == listing => return false,
             (Ok(index), Some(listing)) => self.listings[index] = listing,
@@ -340,26 +304,16 @@ impl<'a> Entry<'a> {
             (Err(index), Some(listing)) => self.listings.insert(index, listing),
             (Err(_), None) => return false,
         }
+        self.statements.apply_feed_change(is_withdrawal);
         true
     }
 
-    /// Returns the record that the entry's sources give it. Ends a temporary override with which the others agree.
-    pub fn derive_record(&mut self, hash: &Hash) -> Option<Record> {
-        let convert_value = |value: &RecordValue| value.to_record(hash);
-        let best = self.listings.iter().max_by_key(|listing| get_specificity(listing.threat_type, &listing.detail));
-        let from_feeds = best.map(|listing| {
-            Record::new(*hash, listing.threat_type, &listing.detail).expect("the detail comes from a record")
-        });
-        let record = match self.statements.base.as_ref().map(|base| &base.value) {
-            // A bare URL states only that the entry is listed.
-            Some(Some(value)) if value.threat_type == ThreatType::Other && value.detail.is_empty() => from_feeds
-                .filter(|record| record.threat_type() != Some(ThreatType::Other))
-                .or(Some(convert_value(value))),
-            Some(value) => value.as_ref().map(convert_value),
-            None => from_feeds,
-        };
-        self.statements.temporary.take_if(|value| value.as_ref().map(convert_value) == record);
-        self.statements.temporary.as_ref().map_or(record, |value| value.as_ref().map(convert_value))
+    /// Returns the record that the entry's sources give it. Ends each temporary override with which the others agree.
+    pub fn derive_value(&mut self) -> Option<RecordValue> {
+        if let Some(expiry) = &mut self.statements.expiry {
+            expiry.permanent.derive_value(&self.listings);
+        }
+        self.statements.decision.derive_value(&self.listings)
     }
 }
 

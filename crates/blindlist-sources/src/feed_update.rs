@@ -16,9 +16,6 @@ use crate::reserved_keys::is_reserved_key;
 use crate::rewrite::{Effect, Item, Scope};
 use crate::{Contents, Hash, ParsedFile, SizeOverrides, SourceError, Sources, Update};
 
-const ROLLBACK_FAULT: &str =
-    "rolled back: it has the entries of an earlier version, and its files are ignored until `feeds accept` is run";
-
 /// What happens to one feed.
 #[derive(Clone, Debug)]
 pub enum FeedAction {
@@ -28,8 +25,6 @@ pub enum FeedAction {
     Accept(ParsedFile),
     /// As `Accept`, for a file that was published without feed state: an entry that the table lacks was removed since.
     Adopt(ParsedFile),
-    /// The feed gets the contents of an earlier version, and keeps them until a file is accepted.
-    Restore,
     /// The feed and its entries are removed.
     Remove,
 }
@@ -72,7 +67,6 @@ impl Item for FeedRecord {
 struct ChangedFeed {
     name: String,
     action: FeedAction,
-    entry_count: u64,
     exceptions: BTreeSet<String>,
 }
 
@@ -99,7 +93,7 @@ impl FeedBatch {
         if let FeedAction::Import(file) | FeedAction::Accept(file) | FeedAction::Adopt(file) = &mut action {
             (file.content_digest, file.entry_count) = (contents.compute_digest(), entry_count);
         }
-        self.feeds.push(ChangedFeed { name, action, entry_count, exceptions: contents.exceptions });
+        self.feeds.push(ChangedFeed { name, action, exceptions: contents.exceptions });
         self.records.par_extend(contents.entries.into_par_iter().map(|entry| FeedRecord { entry, feed_index }));
         // A stable sort merges the two sorted runs in linear time.
         self.records.par_sort_by(|left, right| left.entry.hash.cmp(&right.entry.hash));
@@ -140,7 +134,7 @@ impl FeedEdit<'_> {
 
 impl Catalog {
     /// Returns the state of the feed `name` if it were added now.
-    fn create_feed(&self, name: &str) -> FeedState {
+    pub(crate) fn create_feed(&self, name: &str) -> FeedState {
         let stamp = self.removed_feeds.get(name).copied().unwrap_or_default();
         FeedState {
             id: self.feeds.values().map(|feed| feed.id + 1).max().unwrap_or(0),
@@ -163,19 +157,19 @@ impl Catalog {
     ) -> Option<FeedEdit<'a>> {
         let new_feed = self.create_feed(&changed.name);
         self.removed_feeds.remove(&changed.name);
+        let rejected_digest = self.rejected_files.remove(&changed.name);
         let (feed, mut unterminated_hashes) = (self.feeds.entry(changed.name.clone()).or_insert(new_feed), &[][..]);
         let mut verdict = Verdict::Apply;
         match &changed.action {
             FeedAction::Import(_) if feed.is_rolled_back => verdict = Verdict::Ignore,
             FeedAction::Import(file) => {
                 verdict = feed.guard_file(file, &candidate.difference, unix_seconds);
+                if rejected_digest == Some(file.content_digest) && feed.reject_delayed_changes() {
+                    self.rejected_files.insert(changed.name.clone(), file.content_digest);
+                }
                 unterminated_hashes = list_unterminated_hashes(&file.ending);
             }
             FeedAction::Accept(file) | FeedAction::Adopt(file) => feed.accept_file(file, unix_seconds),
-            FeedAction::Restore => {
-                (feed.is_rolled_back, feed.hold) = (true, Some(ROLLBACK_FAULT.to_owned()));
-                feed.entry_count = changed.entry_count;
-            }
             FeedAction::Remove => {}
         }
         if verdict == Verdict::Ignore || candidate.is_unchanged {
@@ -333,17 +327,11 @@ impl Sources<'_> {
                 let record = records.iter().find(|record| record.feed_index == edit.feed_index);
                 let listing_count = entry.listings.len();
                 is_changed |= edit.applies_to(hash, record.is_some())
-                    && entry.set_listing(edit.feed_id, record.and_then(|record| record.to_listing(edit.feed_id)));
-                let is_new_report = entry.listings.len() > listing_count;
-                if is_new_report && edit.is_adoption && !self.is_listed(hash) {
-                    entry.statements.temporary = Some(None);
-                } else if is_new_report {
-                    // A rollback or replacement rejects only the reports that existed at its time.
-                    entry.statements.retain_manual();
+                    && entry.apply_listing(edit.feed_id, record.and_then(|record| record.to_listing(edit.feed_id)));
+                if edit.is_adoption && entry.listings.len() > listing_count && !self.is_listed(hash) {
+                    entry.statements.get_permanent_mut().temporary = Some(None);
                 }
             }
-            // A restored record yields to every later statement of a feed, also to a withdrawal.
-            entry.statements.temporary.take_if(|value| is_changed && value.is_some());
             if is_changed { Effect::Changed } else { Effect::Unchanged }
         })?;
         if rewrite.deferred_expression_count > 0 {
@@ -358,11 +346,7 @@ impl Sources<'_> {
     pub fn reset_to_feeds(&self, overrides: SizeOverrides) -> Result<Update, SourceError> {
         let catalog = Catalog { exception_overrides: BTreeMap::new(), ..self.catalog.clone() };
         let update = self.rewrite_entries(&catalog, &self.list_hashes(), Scope::AllEntries, |_, _, entry| {
-            if self.catalog.feeds.is_empty() {
-                entry.statements.temporary = None;
-            } else {
-                entry.statements.retain_manual();
-            }
+            entry.statements.apply_reset(!self.catalog.feeds.is_empty());
             Effect::Changed
         })?;
         let (counts, previous_count) = (self.count_changes(&update.changes), self.record_count);

@@ -18,6 +18,7 @@ mod expiry;
 mod feed_directory;
 mod feed_files;
 mod feed_guard;
+mod feed_rollback;
 mod feed_settings;
 mod feed_state;
 mod feed_update;
@@ -33,8 +34,10 @@ mod publication_guard;
 mod reserved_keys;
 mod rewrite;
 mod rollback;
+mod rollback_report;
 mod search;
 mod state;
+mod statements;
 
 use blindlist_feed::{Location, SkipReason, parse_location};
 
@@ -54,7 +57,8 @@ pub use guard::{FileEnding, SizeOverrides, check_first_list};
 pub use manual::{ManualMode, ManualOptions, Omissions, create_first_list, encode_domain_list_metadata};
 pub use popular_sites::PopularHosts;
 pub use provenance::{EntryCounts, EntrySources, FeedListing, Provenance, ProvenanceReader, UrlSources};
-pub use rollback::{EntryChange, RollbackReport, RollbackTarget, UndoneChanges, UndoneEntry};
+pub use rollback::RollbackTarget;
+pub use rollback_report::{EntryChange, RollbackReport, UndoneChanges, UndoneDecision, UndoneDecisions, UndoneEntry};
 pub use search::{FoundEntry, SearchResult};
 pub use state::{Sources, Update};
 

@@ -9,11 +9,12 @@ use serde::{Deserialize, Serialize};
 
 use crate::catalog::{Catalog, SourceId};
 use crate::contents::{StatedEntry, find_stated_entry};
-use crate::entry::{BaseStatement, Entry, Header, Origin, RecordValue};
+use crate::entry::{Entry, Header};
 use crate::exceptions::create_exception;
 use crate::reserved_keys::is_reserved_key;
 use crate::rewrite::{Effect, Resolver, Scope};
 use crate::state::{find_change, get_upsert, is_exception};
+use crate::statements::{Decision, Origin};
 use crate::{Contents, FileEnding, Hash, HeldEntry, SizeOverrides, SourceError, Sources, Update};
 
 /// What the changes of a manual publication are.
@@ -23,6 +24,9 @@ pub enum ManualMode {
     Update,
     /// The whole list.
     Replace,
+    /// The whole list, as `export --urls` has printed it. It shows neither the sources and expiry times of its records
+    /// nor the entries that are not listed, so it replaces only the records that differ.
+    ReplaceWithExport,
 }
 
 /// How to apply a manual publication.
@@ -64,39 +68,6 @@ fn is_zero(count: &u64) -> bool {
     *count == 0
 }
 
-impl Entry<'_> {
-    /// Applies a change of `publish --update`, which is a delete if `value` is `None`.
-    fn apply_update(&mut self, value: Option<RecordValue>, expiry_time: Option<u64>, has_feeds: bool) {
-        if std::mem::replace(&mut self.statements.expiry_time, expiry_time).is_none() {
-            self.statements.permanent_base.clone_from(&self.statements.base);
-        }
-        // Without feeds, a list that a program maintains by updates would keep state for every past entry.
-        let is_cancelled = |base: &BaseStatement| {
-            !has_feeds && value.is_none() && base.origin == Origin::Update && base.value.is_some()
-        };
-        let is_recorded = expiry_time.is_some() || !self.statements.base.as_ref().is_some_and(is_cancelled);
-        self.statements.base = is_recorded.then_some(BaseStatement { origin: Origin::Update, value });
-        (self.statements.temporary, self.statements.is_delete_retained) = (None, false);
-    }
-
-    /// Applies a replacement of the whole list, which has `value` for this entry.
-    fn apply_replacement(&mut self, value: Option<RecordValue>, is_listed: bool) {
-        let statements = &mut self.statements;
-        statements.permanent_base.take_if(|base| base.value.is_some());
-        let previous = statements.base.take_if(|base| base.value.is_some());
-        if value.is_some() || previous.is_some() {
-            statements.end_base();
-        }
-        if value.is_some() {
-            let origin = previous.map(|base| base.origin).filter(|origin| *origin == Origin::Update);
-            let origin = origin.or(self.listings.is_empty().then_some(Origin::Replacement));
-            (statements.base, statements.temporary) = (origin.map(|origin| BaseStatement { origin, value }), None);
-        } else if is_listed || statements.temporary.is_some() {
-            statements.temporary = Some(None);
-        }
-    }
-}
-
 impl Sources<'_> {
     /// Applies `contents` so that no feed undoes them.
     pub fn publish_manually(
@@ -109,26 +80,18 @@ impl Sources<'_> {
             return Err(SourceError::ReservedHash);
         }
         let (mut omissions, blocked_hashes) = self.find_blocked_additions(&entries, options.hold_popular_sites);
-        let (mut catalog, is_replacement) = (self.catalog.clone(), options.mode == ManualMode::Replace);
-        let is_replaced =
-            |expression: &String| is_replacement || find_stated_entry(&entries, &hash_expression(expression)).is_some();
-        catalog.edit_exceptions(SourceId::Publication, |published| {
-            published.retain(|expression| !is_replaced(expression));
-            published.extend(exceptions.iter().cloned());
-        });
-        catalog
-            .exception_overrides
-            .retain(|expression, _| !is_replaced(expression) && !exceptions.contains(expression));
+        let is_replacement = options.mode != ManualMode::Update;
         let expiry_time = self.compute_expiry_time(options.lifetime_seconds).filter(|_| !is_replacement);
-        catalog.expiry.exceptions.retain(|expression, _| !is_replaced(expression) && !exceptions.contains(expression));
-        if let Some(time) = expiry_time {
-            let mut permanent = self.catalog.list_permanent_exceptions();
-            permanent.retain(|expression| is_replaced(expression) || exceptions.contains(expression));
-            catalog
-                .expiry
-                .exceptions
-                .extend((&permanent ^ &exceptions).into_iter().map(|expression| (expression, time)));
-        }
+        let is_replaced = |expression: &String| {
+            let (hash, is_stated) = (hash_expression(expression), exceptions.contains(expression));
+            match options.mode {
+                ManualMode::Update => is_stated || find_stated_entry(&entries, &hash).is_some(),
+                ManualMode::Replace => true,
+                ManualMode::ReplaceWithExport => is_stated != self.has_exception(&hash),
+            }
+        };
+        let mut catalog = self.catalog.clone();
+        catalog.replace_exceptions(&exceptions, is_replaced, expiry_time);
         catalog.schedule_expiry(expiry_time);
         if is_replacement {
             add_deletes(&mut entries, self.list_hashes());
@@ -145,9 +108,11 @@ impl Sources<'_> {
             }
             let value = stated.first().and_then(|stated| stated.value.clone());
             entry.statements.is_approved |= value.is_some() && !options.hold_popular_sites;
+            let is_unchanged = || self.get_record(hash) == value.as_ref().map(|value| value.to_record(hash));
             match options.mode {
-                ManualMode::Update => entry.apply_update(value, expiry_time, has_feeds),
-                ManualMode::Replace => entry.apply_replacement(value, self.is_listed(hash)),
+                ManualMode::Update => entry.statements.apply_update(value, expiry_time, has_feeds),
+                ManualMode::ReplaceWithExport if is_unchanged() => entry.statements.apply_unchanged_export(),
+                _ => entry.statements.apply_replacement(value, !entry.listings.is_empty()),
             }
             Effect::Changed
         })?;
@@ -162,12 +127,13 @@ impl Sources<'_> {
         Ok((update, omissions))
     }
 
-    /// Returns the hashes of the `expressions` that only publications list. One hash has one record, so an exception
-    /// replaces such an entry.
+    /// Returns the hashes of the `expressions` that only publications list, now or after an expiry. One hash has one
+    /// record, so an exception replaces such an entry.
     fn list_published_hashes(&self, expressions: &BTreeSet<String>) -> Result<Vec<Hash>, SourceError> {
         let mut hashes = Vec::new();
         for hash in expressions.iter().map(|expression| hash_expression(expression)) {
-            if self.is_listed(&hash) && self.find_entry(&hash)?.listings.is_empty() {
+            let Entry { listings, statements, .. } = self.find_entry(&hash)?;
+            if listings.is_empty() && (statements.decision.has_record() || statements.get_permanent().has_record()) {
                 hashes.push(hash);
             }
         }
@@ -176,7 +142,7 @@ impl Sources<'_> {
 
     /// A held addition is left out, whereas an allowlisted one takes effect after `allow --remove`.
     pub(crate) fn is_held_addition(&self, hash: &Hash, entry: &Entry<'_>, blocked_hashes: &HashSet<Hash>) -> bool {
-        let has_record = entry.statements.base.as_ref().is_some_and(|base| base.value.is_some());
+        let has_record = entry.statements.decision.get_record_origin().is_some();
         blocked_hashes.contains(hash) && !self.catalog.allowlist.contains_key(hash) && !has_record
     }
 
@@ -218,7 +184,7 @@ pub fn create_first_list(contents: Contents, mut is_included: impl FnMut(&Hash) 
         let Some(record) = stated.to_record() else { continue };
         let mut entry = Entry { header: Header::new(&stated.expression), ..Entry::default() };
         entry.header.first_listed = Some(unix_seconds);
-        entry.statements.base = Some(BaseStatement { origin: Origin::Unattributed, value: stated.value });
+        entry.statements.decision = Decision::new(Origin::Unattributed, stated.value);
         let value = entry.encode(Origin::Unattributed, Some(&record));
         if !value.is_empty() {
             write_metadata_entry(&mut update.metadata_changes, &stated.hash, &value);

@@ -8,10 +8,11 @@ use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
 use crate::catalog::{Catalog, SourceId};
-use crate::entry::{Entry, Header, Origin, has_entry_state};
+use crate::entry::{Entry, Header, has_entry_state};
 use crate::feed_guard::format_time;
 use crate::reserved_keys::is_reserved_key;
 use crate::state::is_exception;
+use crate::statements::Origin;
 use crate::{Hash, HoldCause, Override, SourceError, Sources, parse_argument};
 
 /// The names of the sources that are not feeds.
@@ -139,11 +140,9 @@ impl Catalog {
         let Entry { header, listings, statements } = entry;
         let mut sources: Vec<_> = listings.iter().filter_map(|listing| self.find_feed_name(listing.feed_id)).collect();
         sources.sort_unstable();
-        let base = statements.base.as_ref().filter(|base| base.value.is_some());
-        sources.extend(
-            base.map(|base| if base.origin == Origin::Unattributed { FIRST_LIST_SOURCE } else { PUBLICATION_SOURCE }),
-        );
-        sources.extend(statements.temporary.as_ref().map(|_| ROLLBACK_SOURCE));
+        let name_origin = |origin| if origin == Origin::Unattributed { FIRST_LIST_SOURCE } else { PUBLICATION_SOURCE };
+        sources.extend(statements.decision.get_record_origin().map(name_origin));
+        sources.extend(statements.decision.temporary.as_ref().map(|_| ROLLBACK_SOURCE));
         Provenance {
             url: (!header.expression.is_empty()).then(|| header.expression.to_owned()),
             sources: sources.into_iter().map(str::to_owned).collect(),
@@ -217,7 +216,7 @@ impl Sources<'_> {
                 || !exception_sources.is_empty()
                 || !feeds.is_empty()
                 || manual_override.is_some()
-                || statements.base.is_some()
+                || statements.decision.base.is_some()
             {
                 let held = self.catalog.held.get(&hash).map(|held| held.cause.clone());
                 let expiry = &self.catalog.expiry;
@@ -251,7 +250,7 @@ impl Sources<'_> {
                     continue;
                 }
                 let entry = self.decode_entry(hash, value)?;
-                if entry.statements.temporary.is_some() {
+                if entry.statements.decision.temporary.is_some() {
                     let feed_ids = entry.listings.iter().map(|listing| Some(listing.feed_id));
                     feed_ids
                         .chain(entry.listings.is_empty().then_some(None))
@@ -285,9 +284,7 @@ impl Sources<'_> {
                 let statements = self.decode_entry(hash, value)?.statements;
                 let manual_override = statements.get_override();
                 // Every other entry follows its feeds, which saves a random read of the table for each.
-                let is_overridden = manual_override.is_some()
-                    || self.catalog.allowlist.contains_key(hash)
-                    || self.catalog.held.contains_key(hash);
+                let is_overridden = manual_override.is_some() || self.catalog.hides_entry(hash);
                 let is_listed = !is_overridden || self.is_listed(hash);
                 attributed_count += u64::from(is_listed);
                 match manual_override {

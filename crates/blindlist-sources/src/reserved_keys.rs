@@ -28,6 +28,7 @@ pub(crate) enum ReservedKey {
     HasDomainList = 15,
     Expiry = 16,
     IsFrozen = 17,
+    RejectedFiles = 18,
 }
 
 /// Returns the reserved key with the last byte `index`.

@@ -143,13 +143,17 @@ impl<'a> Resolver<'a> {
     /// Returns the new record of `entry`, or why it is held. The allowlist and holds change no source's statement.
     fn resolve_entry(&self, hash: &Hash, entry: &mut Entry<'_>, is_listed: bool) -> Result<Option<Record>, HeldEntry> {
         let is_approved = std::mem::take(&mut entry.statements.is_approved) || is_listed;
-        let Some(record) = entry.derive_record(hash) else { return Ok(None) };
+        let Some(value) = entry.derive_value() else {
+            // A delete that expires ends nothing.
+            entry.statements.is_approved = is_approved && entry.statements.expiry.is_some();
+            return Ok(None);
+        };
         let result = if self.catalog.allowlist.contains_key(hash) {
             Ok(None)
         } else if let Some(held) = (!is_listed).then(|| self.find_hold(hash, is_approved)).flatten() {
             Err(held)
         } else {
-            return Ok(Some(record));
+            return Ok(Some(value.to_record(hash)));
         };
         entry.statements.is_approved = is_approved;
         result

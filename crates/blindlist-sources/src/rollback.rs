@@ -1,78 +1,37 @@
-//! A return to the contents of an earlier version, for the whole list or for one feed.
+//! A return of the whole list to the contents of an earlier version.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use blindlist_table::{Change, METADATA_SHARD_COUNT, Metadata, Record};
 use rayon::prelude::*;
-use serde::{Deserialize, Serialize};
 
 use crate::catalog::{Catalog, SourceId};
 use crate::contents::{StatedEntry, find_stated_entry};
-use crate::entry::{Entry, Header, Origin, RecordValue, Statements, has_entry_state};
+use crate::entry::{Entry, Header, RecordValue, has_entry_state};
+use crate::feed_state::{DelayedChanges, FeedState};
 use crate::manual::add_deletes;
-use crate::provenance::{PUBLICATION_SOURCE, ROLLBACK_SOURCE, ValueCursor};
+use crate::provenance::ValueCursor;
 use crate::rewrite::{Effect, Item, Resolver, Scope};
-use crate::state::{get_upsert, is_exception};
-use crate::{Contents, FeedAction, FeedBatch, FeedRefusal, Hash, Omissions, SourceError, Sources, Update};
+use crate::rollback_report::DecisionLog;
+use crate::state::{find_change, get_upsert, is_exception};
+use crate::statements::{Decision, Origin, Statements};
+use crate::{Hash, RollbackReport, SourceError, Sources, Update};
 
-/// The most entries that [`UndoneChanges`] names.
-const MAX_NAMED_ENTRIES: usize = 1000;
+const REJECTED_FILE_FAULT: &str = "incomplete: a rollback has rejected the delayed changes of its file, so they wait for \
+    another file or `feeds accept`";
 
 /// The version that a rollback returns to.
 pub struct RollbackTarget {
     /// Its threat records, in ascending hash order.
-    entries: Vec<StatedEntry>,
+    pub(crate) entries: Vec<StatedEntry>,
     exception_hashes: BTreeSet<Hash>,
     /// `None` if only its records are known.
-    state: Option<(Metadata, Catalog)>,
-}
-
-/// What a rollback does to a record.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-#[allow(missing_docs, reason = "the variants are the counts of a report")]
-pub enum EntryChange {
-    Added,
-    Changed,
-    Removed,
-}
-
-/// One record that a rollback changes.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct UndoneEntry {
-    /// Its expression.
-    pub url: String,
-    /// What the rollback does to it.
-    pub change: EntryChange,
-    /// Whether it is an exception.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub exception: bool,
-}
-
-/// The records that a rollback changes against the later statements of one source.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[allow(missing_docs, reason = "the counts are those of a report")]
-pub struct UndoneChanges {
-    pub added: u64,
-    pub changed: u64,
-    pub removed: u64,
-    /// The first 1,000 whose expression is known.
-    pub entries: Vec<UndoneEntry>,
-}
-
-/// What a rollback undoes and leaves out.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct RollbackReport {
-    /// By the name of the source.
-    pub undone: BTreeMap<String, UndoneChanges>,
-    /// The records of the earlier version that stay unlisted.
-    #[serde(flatten)]
-    pub omissions: Omissions,
+    pub(crate) state: Option<(Metadata, Catalog)>,
 }
 
 /// The state of one hash in the target.
-struct TargetItem<'a> {
-    stated: &'a StatedEntry,
+pub(crate) struct TargetItem<'a> {
+    pub stated: &'a StatedEntry,
     value: &'a [u8],
 }
 
@@ -109,111 +68,124 @@ impl RollbackTarget {
         })
     }
 
-    fn decode_entry<'a>(&self, hash: &Hash, value: &'a [u8]) -> Result<Entry<'a>, SourceError> {
+    pub(crate) fn decode_entry<'a>(&self, hash: &Hash, value: &'a [u8]) -> Result<Entry<'a>, SourceError> {
         let origin = self.state.as_ref().map_or(Origin::Unattributed, |(_, catalog)| catalog.get_default_origin());
         Entry::decode(value, origin, || find_stated_entry(&self.entries, hash)?.to_record())
     }
 
     /// Returns the entries that have more state than a header, in ascending hash order.
-    fn iter_stored_entries(&self) -> impl ParallelIterator<Item = Result<(&Hash, Entry<'_>), SourceError>> {
+    pub(crate) fn iter_stored_entries(&self) -> impl ParallelIterator<Item = Result<(&Hash, Entry<'_>), SourceError>> {
         let iter_shard = |index| self.state.iter().flat_map(move |(metadata, _)| metadata.iter_shard(index));
         let values = (0..METADATA_SHARD_COUNT).into_par_iter().flat_map_iter(iter_shard).filter(has_entry_state);
         values.map(|(hash, value)| Ok((hash, self.decode_entry(hash, value)?)))
     }
 
-    /// Returns what the feed `name` has stated, if it has existed.
-    fn extract_feed(&self, name: &str) -> Result<Option<Contents>, SourceError> {
-        let Some((catalog, feed)) =
-            self.state.as_ref().and_then(|(_, catalog)| Some((catalog, catalog.feeds.get(name)?)))
-        else {
-            return Ok(None);
-        };
-        let extract_listing = |(hash, entry): (&Hash, Entry<'_>)| {
-            let listing = entry.listings.iter().find(|listing| listing.feed_id == feed.id)?;
-            let value = RecordValue { threat_type: listing.threat_type, detail: (*listing.detail).into() };
-            Some(StatedEntry { hash: *hash, value: Some(value), expression: entry.header.expression.into() })
-        };
-        let entries = self.iter_stored_entries().filter_map(|entry| entry.map(extract_listing).transpose());
-        let exceptions = catalog.exceptions.get(&SourceId::Feed(feed.id)).cloned().unwrap_or_default();
-        Ok(Some(Contents { entries: entries.collect::<Result<_, _>>()?, exceptions }))
+    /// Returns the state of each of the sorted `entries`.
+    pub(crate) fn list_items<'a>(&'a self, entries: &'a [StatedEntry]) -> Vec<TargetItem<'a>> {
+        let mut cursor = self.state.as_ref().map(|(metadata, _)| ValueCursor::new(metadata));
+        let mut find_value = |hash| cursor.as_mut().map_or(&[][..], |cursor| cursor.find_value(hash));
+        entries.iter().map(|stated| TargetItem { stated, value: find_value(&stated.hash) }).collect()
+    }
+
+    /// Returns the entry of `hash`, which has no state without an item. Call it after `iter_stored_entries`.
+    pub(crate) fn decode_item<'a>(&self, hash: &Hash, item: Option<&TargetItem<'a>>) -> Entry<'a> {
+        self.decode_entry(hash, item.map_or(&[], |item| item.value)).expect("iter_stored_entries has decoded the value")
     }
 }
 
-/// Returns the names of the sources whose statements differ between two states of an entry.
-fn list_changed_sources<'a>(old: (&'a Catalog, &Entry<'_>), new: (&'a Catalog, &Entry<'_>)) -> BTreeSet<&'a str> {
-    let [old_listings, new_listings] = [old, new].map(|(catalog, entry)| -> BTreeSet<_> {
-        let listings = entry.listings.iter();
-        listings
-            .filter_map(|listing| {
-                Some((catalog.find_feed_name(listing.feed_id)?, listing.threat_type, listing.detail.to_string()))
-            })
-            .collect()
-    });
-    let mut names: BTreeSet<_> = old_listings.symmetric_difference(&new_listings).map(|listing| listing.0).collect();
-    let [old_base, new_base] = [old.1, new.1].map(|entry| entry.statements.base.as_ref());
-    // A feed's report ends the statement of the first list.
-    let is_adopted =
-        old_base.is_some_and(|base| base.origin == Origin::Unattributed) && !names.is_empty() && new_base.is_none();
-    if old_base.map(|base| &base.value) != new_base.map(|base| &base.value) && !is_adopted {
-        names.insert(PUBLICATION_SOURCE);
+impl FeedState {
+    /// Discards the timers of the changes that wait for `removal_delay`, so that the next import starts new ones.
+    /// Returns whether the feed has such changes.
+    pub(crate) fn reject_delayed_changes(&mut self) -> bool {
+        let has_delayed_changes = self.delayed != DelayedChanges::default();
+        if has_delayed_changes {
+            (self.change_time, self.delayed, self.hold) = (None, Default::default(), Some(REJECTED_FILE_FAULT.into()));
+        }
+        has_delayed_changes
     }
-    names
+}
+
+impl Entry<'_> {
+    /// Gives the entry the decisions of `restored`, and overrides that make it follow the listings of that version,
+    /// before and after any expiry. `is_removed` overrides its records too.
+    fn restore_decisions(&mut self, mut restored: Entry<'_>, is_removed: bool) {
+        for decision in restored.statements.iter_decisions_mut() {
+            decision.temporary = Some(decision.derive_value(&restored.listings).filter(|_| !is_removed));
+        }
+        self.restore_statements(restored.statements);
+    }
+
+    fn restore_statements(&mut self, restored: Statements) {
+        self.statements = Statements { is_delete_retained: self.statements.is_delete_retained, ..restored };
+        if !self.listings.is_empty() {
+            self.statements.iter_decisions_mut().for_each(Decision::end_unattributed);
+        }
+    }
 }
 
 impl Sources<'_> {
-    /// Makes the list equal to `target`, apart from the allowlist and held entries.
+    /// Makes the list equal to `target`, apart from the allowlist and held entries. It stays so until a source changes,
+    /// or a decision of `target` expires.
     pub fn restore_version(
         &self,
         target: &RollbackTarget,
         hold_popular_sites: bool,
     ) -> Result<(Update, RollbackReport), SourceError> {
         let (omissions, blocked_hashes) = self.find_blocked_additions(&target.entries, hold_popular_sites);
-        let (resolver, catalog) = (Resolver::new(self, &self.catalog), self.restore_catalog(target));
+        let (resolver, mut catalog) = (Resolver::new(self, &self.catalog), self.restore_catalog(target));
+        let rejected_feeds = reject_newer_files(&mut catalog, target);
         let mut entries = target.entries.clone();
         add_deletes(&mut entries, self.list_hashes());
-        let select_hash =
-            |(hash, entry): (&Hash, Entry<'_>)| (entry.statements != Statements::default()).then_some(*hash);
+        let is_hidden = |hash: &Hash| target.state.iter().any(|(_, catalog)| catalog.hides_entry(hash));
+        let select_hash = |(hash, entry): (&Hash, Entry<'_>)| {
+            (entry.statements != Statements::default() || is_hidden(hash)).then_some(*hash)
+        };
         let hashes = target.iter_stored_entries().filter_map(|entry| entry.map(select_hash).transpose());
         add_deletes(&mut entries, hashes.collect::<Result<_, _>>()?);
-        let mut cursor = target.state.as_ref().map(|(metadata, _)| ValueCursor::new(metadata));
-        let mut find_value = |hash| cursor.as_mut().map_or(&[][..], |cursor| cursor.find_value(hash));
-        let items: Vec<_> =
-            entries.iter().map(|stated| TargetItem { stated, value: find_value(&stated.hash) }).collect();
+        let (items, log) = (target.list_items(&entries), DecisionLog::default());
 
         let mut rewrite = self.start_rewrite(&catalog, &items, Scope::AllEntries, |hash, items, entry| {
             if self.is_held_addition(hash, entry, &blocked_hashes) {
                 return Effect::Unchanged;
             }
-            let stated = items.first().map(|item| item.stated);
-            let (value, mut had_removal) =
-                (stated.and_then(|stated| stated.value.clone()), entry.statements.temporary == Some(None));
-            if target.state.is_some() {
-                let restored = target.decode_entry(hash, items.first().map_or(&[], |item| item.value));
-                let restored = restored.expect("iter_stored_entries has decoded every value").statements;
-                entry.statements = Statements { is_delete_retained: entry.statements.is_delete_retained, ..restored };
-                if !entry.listings.is_empty() {
-                    entry.statements.end_unattributed();
+            let (stated, previous) = (items.first().map(|item| item.stated), entry.statements.clone());
+            let value = stated.and_then(|stated| stated.value.clone());
+            let keeps_record = self.get_record(hash) == stated.and_then(StatedEntry::to_record);
+            let mut restored = target.decode_item(hash, items.first());
+            // If the allowlist or a hold hides the entry in both versions, an override would outlast its cause.
+            let stays_hidden = value.is_none()
+                && keeps_record
+                && (target.state.is_none() || (is_hidden(hash) && restored.derive_value().is_some()))
+                && (catalog.allowlist.contains_key(hash)
+                    || resolver.find_hold(hash, restored.statements.is_approved).is_some())
+                && (previous.decision.temporary != Some(None) || restored.statements.decision.has_record());
+            match (target.state.is_some(), stays_hidden) {
+                (true, true) => entry.restore_statements(restored.statements),
+                (true, false) => {
+                    let is_removed = value.is_none() && restored.derive_value().is_some();
+                    entry.restore_decisions(restored, is_removed);
                 }
-                had_removal &= !entry.statements.has_record();
-            } else if self.get_record(hash) != stated.and_then(StatedEntry::to_record) {
-                entry.statements.base = None;
+                (false, false) if !keeps_record => entry.statements.replace_decision(Decision::default(), None),
+                (false, _) => {}
             }
-            // A new override of an entry that is blocked anyway would outlast its cause.
-            let is_blocked = || {
-                !self.is_listed(hash)
-                    && (catalog.allowlist.contains_key(hash)
-                        || resolver.find_hold(hash, entry.statements.is_approved).is_some())
-            };
-            if value.is_some() || had_removal || !is_blocked() {
+            if !stays_hidden {
                 entry.statements.is_approved |= value.is_some() && !hold_popular_sites;
-                entry.statements.temporary = Some(value);
+                entry.statements.decision.temporary = Some(value);
+            }
+            if keeps_record {
+                entry.derive_value();
+                log.record_entry(hash, items, &previous, entry);
             }
             Effect::Changed
         })?;
         rewrite.is_rollback = true;
         let update = self.finish_rewrite(rewrite)?;
+        log.record_exceptions(&self.catalog, &catalog, |hash| {
+            find_change(&update.changes, hash)
+                .is_some_and(|change| get_upsert(change).is_some() || self.has_exception(hash))
+        });
         let undone = self.describe_changes(target, &update.changes, None)?;
-        Ok((update, RollbackReport { undone, omissions }))
+        Ok((update, RollbackReport { undone, decisions: log.into_decisions(), rejected_feeds, omissions }))
     }
 
     /// Returns the catalog with the published exceptions of `target`, and with an override for every exception.
@@ -233,83 +205,18 @@ impl Sources<'_> {
             .collect();
         catalog
     }
+}
 
-    /// Gives the feed `name` the contents that it has in `target`, and ignores its files until one is accepted.
-    pub fn restore_feed(&self, target: &RollbackTarget, name: &str) -> Result<(Update, RollbackReport), SourceError> {
-        let contents = target.extract_feed(name)?.or_else(|| self.catalog.feeds.get(name).map(|_| Contents::default()));
-        let mut batch = FeedBatch::default();
-        batch.add_feed(
-            name.to_owned(),
-            FeedAction::Restore,
-            contents.ok_or_else(|| SourceError::UnknownFeed { name: name.to_owned() })?,
-        );
-        let (update, mut refusals) = self.update_feeds(&batch)?;
-        if let Some(FeedRefusal::Limit(error)) = refusals.remove(name) {
-            return Err(error);
+/// Rejects the delayed changes of each feed whose file `target` has not had, and returns the names of those feeds.
+fn reject_newer_files(catalog: &mut Catalog, target: &RollbackTarget) -> Vec<String> {
+    let mut names = Vec::new();
+    for (name, feed) in &mut catalog.feeds {
+        let target_feed = target.state.as_ref().and_then(|(_, catalog)| catalog.feeds.get(name));
+        let is_newer = target_feed.is_none_or(|target_feed| target_feed.content_digest != feed.content_digest);
+        if is_newer && !feed.is_rolled_back && feed.reject_delayed_changes() {
+            catalog.rejected_files.insert(name.clone(), feed.content_digest);
+            names.push(name.clone());
         }
-        let undone = self.describe_changes(target, &update.changes, Some(name))?;
-        Ok((update, RollbackReport { undone, ..RollbackReport::default() }))
     }
-
-    /// Attributes each of the sorted `changes` to `feed_name`, or to the sources that have changed since `target`.
-    fn describe_changes(
-        &self,
-        target: &RollbackTarget,
-        changes: &[Change],
-        feed_name: Option<&str>,
-    ) -> Result<BTreeMap<String, UndoneChanges>, SourceError> {
-        let empty_state = Default::default();
-        let (target_metadata, target_catalog) = target.state.as_ref().unwrap_or(&empty_state);
-        let (mut cursor, mut target_cursor) = (ValueCursor::new(&self.metadata), ValueCursor::new(target_metadata));
-        let mut exceptions = self.catalog.list_exception_candidates();
-        exceptions.extend(target_catalog.list_exception_candidates());
-        let mut undone = BTreeMap::<String, UndoneChanges>::new();
-        for change in changes {
-            let (hash, record) = (change.hash(), get_upsert(change));
-            let had_exception = self.has_exception(&hash);
-            let change = match (had_exception || self.is_listed(&hash), record) {
-                (false, None) => continue,
-                (false, Some(_)) => EntryChange::Added,
-                (true, Some(_)) => EntryChange::Changed,
-                (true, None) => EntryChange::Removed,
-            };
-            let entry = self.decode_entry(&hash, cursor.find_value(&hash))?;
-            let target_entry = target.decode_entry(&hash, target_cursor.find_value(&hash))?;
-            let mut names: Vec<_> = list_changed_sources((target_catalog, &target_entry), (&self.catalog, &entry))
-                .into_iter()
-                .map(str::to_owned)
-                .collect();
-            let exception = record.map_or(had_exception, is_exception);
-            if exception && self.catalog.allowlist.contains_key(&hash) {
-                // The URL stays allowlisted, and its exception only follows the covering entries.
-                continue;
-            }
-            let exception_url = exceptions.get(&hash).copied();
-            if let Some(url) = exception_url.filter(|_| exception && names.is_empty()) {
-                names = if had_exception { &self.catalog } else { target_catalog }.describe_exception(url).sources;
-            }
-            if feed_name.is_some() || names.is_empty() {
-                // Without another cause, the rollback ends the override of a publication or of an earlier rollback.
-                let is_removed_by_publication =
-                    entry.statements.temporary == Some(None) && self.catalog.has_replacement;
-                names = vec![
-                    feed_name
-                        .unwrap_or(if is_removed_by_publication { PUBLICATION_SOURCE } else { ROLLBACK_SOURCE })
-                        .to_owned(),
-                ];
-            }
-            let url = [entry.header.expression, target_entry.header.expression]
-                .into_iter()
-                .find(|url| !url.is_empty())
-                .or(exception_url);
-            for name in names {
-                let UndoneChanges { added, changed, removed, entries } = undone.entry(name).or_default();
-                *[added, changed, removed][change as usize] += 1;
-                let url = url.filter(|_| entries.len() < MAX_NAMED_ENTRIES);
-                entries.extend(url.map(|url| UndoneEntry { url: url.to_owned(), change, exception }));
-            }
-        }
-        undone.values_mut().for_each(|changes| changes.entries.sort_by(|left, right| left.url.cmp(&right.url)));
-        Ok(undone)
-    }
+    names
 }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use blindlist_sources::{AuditEvent, AuditNote, EditContext, Failure, ManualMode, ManualOptions};
 
-use crate::harness::{Publisher, create_options};
+use crate::harness::{Publisher, create_options, format_hosts};
 
 const DAY: Duration = Duration::from_hours(24);
 
@@ -174,4 +174,43 @@ fn frozen_list_refuses_every_edit_also_after_a_failover_and_its_export_is_not_fr
     publisher.editor.set_frozen(Default::default(), false).unwrap();
     publisher.watcher.poll_directory();
     publisher.expect_list("b.example\n");
+}
+
+#[test]
+fn expiry_that_does_not_fit_delays_no_other() {
+    let publisher = Publisher::with_capacity(100);
+    publisher.update_feed("a", format_hosts("disputed", 0..30) + &format_hosts("a", 0..60));
+    let urls: Vec<_> = format_hosts("disputed", 0..30).lines().map(String::from).collect();
+    publisher.edit_list(move |sources| Ok(sources.allow_urls(&urls, Some(DAY.as_secs()))?.0)).unwrap();
+    publisher.update_feed("b", format_hosts("b", 0..30));
+    publish_for_days(&publisher, "shop.example\n", 1);
+    publisher.advance_clock(DAY);
+    assert_eq!((publisher.is_listed("shop.example/"), publisher.list_records().len()), (false, 100));
+    publisher.watcher.poll_directory();
+    assert!(publisher.get_fault(".").contains("an expiry fails"), "{}", publisher.get_fault("."));
+    publisher.write_file("b", format_hosts("b", 0..10));
+    publisher.accept_feed("b");
+    publisher.watcher.poll_directory();
+    publisher.expect_list(format_hosts("disputed", 0..30) + &format_hosts("a", 0..60) + &format_hosts("b", 0..10));
+}
+
+#[test]
+fn accepted_popular_site_returns_after_an_expiring_delete() {
+    let publisher = Publisher::new();
+    publisher.update_feed("feed", "bit.ly\n");
+    publisher.edit_list(|sources| sources.accept_entry("bit.ly")).unwrap();
+    publish_for_days(&publisher, "op,url\ndelete,bit.ly\n", 1);
+    publisher.advance_clock(DAY);
+    publisher.expect_list("bit.ly\n");
+}
+
+#[test]
+fn permanent_exception_outlasts_the_expiring_one_before_it() {
+    const EXCEPTION: &str = "{\"op\":\"upsert\",\"url\":\"ok.v.example\",\"exception\":true}\n";
+    let publisher = Publisher::new();
+    publisher.publish_text("v.example\nok.v.example\n", create_options(ManualMode::Replace)).unwrap();
+    publish_for_days(&publisher, EXCEPTION, 1);
+    publisher.publish_text(EXCEPTION, create_options(ManualMode::Update)).unwrap();
+    publisher.advance_clock(DAY);
+    assert!(publisher.has_exception("ok.v.example/"));
 }

@@ -163,9 +163,14 @@ impl Publisher {
 
     /// Starts from a first list with `contents`.
     pub fn with_first_list(contents: &str) -> Self {
-        let (publisher, import) = (Self::new(), import_text(contents.as_bytes(), ImportMode::Replace).unwrap());
-        publisher.edit_list(|_| Ok(create_first_list(import.into(), |_| true, 1_700_000_000))).unwrap();
+        let publisher = Self::new();
+        publisher.write_first_list(contents);
         publisher
+    }
+
+    pub fn write_first_list(&self, contents: &str) {
+        let import = import_text(contents.as_bytes(), ImportMode::Replace).unwrap();
+        self.edit_list(|_| Ok(create_first_list(import.into(), |_| true, 1_700_000_000))).unwrap();
     }
 
     /// Replaces the watcher by one that has only the saved version and its data directory.

@@ -1,5 +1,7 @@
 //! Operations on a list and its metadata, without a cluster.
 
+mod allowlist;
+mod decision_rules;
 mod decisions;
 mod downloads;
 mod editor;

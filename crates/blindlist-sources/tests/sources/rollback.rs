@@ -1,5 +1,6 @@
 //! What a rollback reports, and a rollback of one feed.
 
+use std::collections::BTreeSet;
 use std::fs;
 
 use blindlist_sources::{EditContext, ManualMode, RollbackReport, SizeOverrides};
@@ -80,4 +81,35 @@ fn rollback_empties_a_feed_that_its_version_lacks_and_refuses_an_unknown_one() {
     let error =
         publisher.edit_list(move |sources| Ok(sources.restore_feed(&version.to_target(), "typo")?.0)).unwrap_err();
     assert!(error.to_string().contains("\"typo\" is neither"), "{error}");
+}
+
+#[test]
+fn rollback_of_one_feed_restores_its_accepted_popular_site_and_names_its_allowlisted_entries() {
+    let publisher = Publisher::new();
+    publisher.update_feed("feed", "bit.ly\nallowed.example\nkept.example\n");
+    publisher.edit_list(|sources| sources.accept_entry("bit.ly")).unwrap();
+    let version = publisher.get_version();
+    publisher.update_feed("feed", "kept.example\n");
+    publisher.allow_urls(&["allowed.example"]).unwrap();
+    let report = publisher.restore_version(version.to_target(), Some("feed"));
+    assert_eq!(report.omissions.allowlisted, ["allowed.example/"]);
+    publisher.expect_list("bit.ly\nkept.example\n");
+}
+
+#[test]
+fn rollback_names_the_decisions_that_change_no_record() {
+    let publisher = Publisher::new();
+    publisher.update_feed("feed", "pinned.example\n");
+    let version = publisher.get_version();
+    let update = "{\"op\":\"upsert\",\"url\":\"pinned.example\"}\n{\"op\":\"delete\",\"url\":\"shop.example\"}\n\
+        {\"op\":\"upsert\",\"url\":\"v.example/help\",\"exception\":true}\n";
+    publisher.publish_text(update, create_options(ManualMode::Update)).unwrap();
+    let decisions = publisher.restore_version(version.to_target(), None).decisions;
+    let lines = decisions.entries.iter().map(|entry| format!("{}: {} > {}", entry.url, entry.before, entry.after));
+    let expected = [
+        "pinned.example/: a record of an update (other) > the feeds",
+        "shop.example/: a delete > the feeds",
+        "v.example/help: a published exception > no published exception",
+    ];
+    assert_eq!((decisions.count, BTreeSet::from_iter(lines)), (3, expected.map(String::from).into()));
 }

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use anyhow::Result;
 use blindlist_api::publisher_api::{Publication, RequestHeader, RollbackResult, send_publication};
 use blindlist_deploy::StoreDirectories;
-use blindlist_sources::{EntryChange, UndoneChanges};
+use blindlist_sources::{EntryChange, RollbackReport, UndoneChanges, UndoneDecision, UndoneDecisions};
 use blindlist_table::Change;
 
 use super::publish::{PublicationArguments, print_omissions};
@@ -55,9 +55,27 @@ pub fn run(Arguments { common, to, feed, store_directory }: Arguments) -> Result
         Publication { header: &header, audit_note: Some(&note), changes: &changes, expressions: &[], state: &state };
     let send = || send_publication::<RollbackResult>(&client.socket, &publication, client.timeout);
     let summary = client.write_version(header.dry_run, send, |result| result.report)?;
-    print_omissions(&summary.result.details.omissions);
-    summary.result.details.undone.iter().for_each(|(source, changes)| print_undone_changes(source, changes));
+    let RollbackReport { undone, decisions, rejected_feeds, omissions } = &summary.result.details;
+    print_omissions(omissions);
+    undone.iter().for_each(|(source, changes)| print_undone_changes(source, changes));
+    print_undone_decisions(decisions);
+    for name in rejected_feeds {
+        print_progress(escape_text(&format!("rejects the delayed changes of the present file of {name}")));
+    }
     print_json(&summary)
+}
+
+fn print_undone_decisions(UndoneDecisions { count, entries }: &UndoneDecisions) {
+    if *count > 0 {
+        print_progress(format_args!("changes what decides {count} entries whose records stay the same"));
+    }
+    for UndoneDecision { url, before, after } in entries.iter().take(MAX_SHOWN_ENTRIES) {
+        print_progress(escape_text(&format!("  {url}: from {before} to {after}")));
+    }
+    let unnamed_count = count - entries.len().min(MAX_SHOWN_ENTRIES) as u64;
+    if unnamed_count > 0 {
+        print_progress(format_args!("  and {unnamed_count} more; the JSON output names {} in all", entries.len()));
+    }
 }
 
 fn print_undone_changes(source: &str, UndoneChanges { added, changed, removed, entries }: &UndoneChanges) {
