@@ -9,6 +9,7 @@ use blindlist_table::{Metadata, write_metadata_entry};
 use serde::{Deserialize, Serialize};
 
 use crate::feed_files::SETTINGS_FILE_NAME;
+use crate::feed_history::{decode_feeds, encode_feeds};
 use crate::feed_state::{FeedState, ImportStamp, PublishedSettings};
 use crate::migration::read_earlier_feeds;
 use crate::reserved_keys::{FORMAT_FLAG, ReservedKey, create_reserved_key};
@@ -98,7 +99,7 @@ impl Catalog {
     pub fn decode(metadata: &Metadata) -> Result<Self, SourceError> {
         let (feeds, removed_feeds) = match metadata.get_value(&create_reserved_key(ReservedKey::Format as u8)) {
             Some(&[byte]) if byte == FORMAT_FLAG | FORMAT_VERSION => {
-                (ReservedKey::Feeds.read_value(metadata)?, ReservedKey::RemovedFeeds.read_value(metadata)?)
+                (decode_feeds(metadata)?, ReservedKey::RemovedFeeds.read_value(metadata)?)
             }
             Some(&[byte]) if byte > FORMAT_FLAG | FORMAT_VERSION => {
                 return Err(SourceError::FormatVersion { actual: byte & !FORMAT_FLAG, max: FORMAT_VERSION });
@@ -135,7 +136,7 @@ impl Catalog {
             ReservedKey::Expiry.encode_value(&self.expiry),
             ReservedKey::IsFrozen.encode_value(&self.is_frozen),
             ReservedKey::RejectedFiles.encode_value(&self.rejected_files),
-            ReservedKey::Feeds.encode_value(&self.feeds),
+            encode_feeds(&self.feeds),
             ReservedKey::RemovedFeeds.encode_value(&self.removed_feeds),
             ReservedKey::Settings.encode_value(&self.settings),
             ReservedKey::Exceptions.encode_value(&self.exceptions),

@@ -3,16 +3,17 @@
 use std::collections::BTreeMap;
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant, UNIX_EPOCH};
 use std::{fs, io};
 
 use blindlist_feed::{ImportOptions, RefusalReason, import_files};
+use blindlist_runtime::lock;
 
 use crate::download::{DownloadSettings, Downloader, compute_url_digest};
-use crate::feed_files::{DirectoryListing, FeedFile, SETTINGS_FILE_NAME, is_feed_name};
+use crate::feed_files::{DirectoryListing, FeedFile, FileDigest, SETTINGS_FILE_NAME, is_feed_name};
 use crate::feed_settings::{WatchedSettings, create_settings_error, parse_settings};
-use crate::feed_state::ImportStamp;
+use crate::feed_state::{FileIdentity, ImportStamp};
 use crate::file_access::FileAccess;
 use crate::{Contents, ParsedFile};
 
@@ -20,9 +21,19 @@ use crate::{Contents, ParsedFile};
 const IMPORT_REVISION: u32 = 6;
 /// In the publisher's data directory.
 const DOWNLOAD_DIRECTORY_NAME: &str = "downloads";
+const MAX_SEEN_FILE_COUNT: usize = 16;
 const MAX_LOGGED_ENTRIES: usize = 20;
 /// The file in which release 0.1.0 names the feed files that it published last.
 const FORMAT_1_STATE_FILE_NAME: &str = "published-feeds";
+
+/// The files of one name that this process has read.
+#[derive(Default)]
+struct SeenFiles {
+    /// That of the last one.
+    identity: FileIdentity,
+    /// With the newest last.
+    digests: Vec<FileDigest>,
+}
 
 /// Why a file is not imported.
 pub(crate) struct FileRefusal {
@@ -40,12 +51,18 @@ pub struct FileTiming {
     pub metadata_timeout: Duration,
     /// The longest time for which an import may read nothing. It sorts its entries after the last read.
     pub read_timeout: Duration,
+    /// How long a successor waits for the last importer to answer its claim.
+    pub claim_timeout: Duration,
 }
 
 impl FileTiming {
-    /// With these, no result depends on elapsed time.
-    pub const UNTIMED: Self =
-        Self { debounce_interval: Duration::ZERO, metadata_timeout: Duration::MAX, read_timeout: Duration::MAX };
+    /// With these, no result depends on elapsed time below an hour.
+    pub const UNTIMED: Self = Self {
+        debounce_interval: Duration::ZERO,
+        metadata_timeout: Duration::MAX,
+        read_timeout: Duration::MAX,
+        claim_timeout: Duration::from_hours(1),
+    };
 }
 
 /// A watched directory, and how its files are imported.
@@ -54,8 +71,10 @@ pub struct FeedDirectory {
     options: ImportOptions,
     pub(crate) publisher_id: u64,
     format_1_state: String,
-    timing: FileTiming,
+    pub(crate) timing: FileTiming,
     access: FileAccess,
+    /// By name.
+    seen_files: Mutex<BTreeMap<String, SeenFiles>>,
     pub(crate) downloader: Arc<Downloader>,
 }
 
@@ -70,7 +89,16 @@ impl FeedDirectory {
     ) -> Self {
         let format_1_state = fs::read_to_string(data_directory.join(FORMAT_1_STATE_FILE_NAME)).unwrap_or_default();
         let downloader = Arc::new(Downloader::new(data_directory.join(DOWNLOAD_DIRECTORY_NAME)));
-        Self { path, options, publisher_id, format_1_state, timing, access: FileAccess::default(), downloader }
+        Self {
+            path,
+            options,
+            publisher_id,
+            format_1_state,
+            timing,
+            access: FileAccess::default(),
+            seen_files: Mutex::default(),
+            downloader,
+        }
     }
 
     pub(crate) fn has_path(&self) -> bool {
@@ -111,6 +139,43 @@ impl FeedDirectory {
             }
         }
         Ok(DirectoryListing { files, settings, ..DirectoryListing::default() })
+    }
+
+    /// Returns the digest of `file`, unless it has changed since it was listed, and remembers it for the feed `name`.
+    pub(crate) fn read_digest(&self, name: &str, file: &FeedFile) -> io::Result<FileDigest> {
+        if let Some(seen) = lock(&self.seen_files).get(name).filter(|seen| seen.identity == file.identity) {
+            return Ok(*seen.digests.last().expect("each file adds a digest"));
+        }
+        let digest = self.read_file(file, FeedFile::compute_digest)??;
+        let mut seen_files = lock(&self.seen_files);
+        let seen = seen_files.entry(name.to_owned()).or_default();
+        seen.identity = file.identity;
+        seen.digests.retain(|other| *other != digest);
+        seen.digests.push(digest);
+        seen.digests.drain(..seen.digests.len().saturating_sub(MAX_SEEN_FILE_COUNT));
+        Ok(digest)
+    }
+
+    /// Returns the digests of the last files of the feed `name` that this process has read.
+    pub(crate) fn list_seen_digests(&self, name: &str) -> Vec<FileDigest> {
+        lock(&self.seen_files).get(name).map(|seen| seen.digests.clone()).unwrap_or_default()
+    }
+
+    pub(crate) fn retain_seen_files(&self, is_retained: impl Fn(&str) -> bool) {
+        lock(&self.seen_files).retain(|name, _| is_retained(name));
+    }
+
+    /// Returns the result of `read`, unless that stalls or `file` has changed since it was listed.
+    fn read_file<T: Send + 'static>(
+        &self,
+        file: &FeedFile,
+        read: impl FnOnce(&FeedFile, &(dyn Fn(u64) + Sync)) -> T + Send + 'static,
+    ) -> io::Result<T> {
+        let listed_file = file.clone();
+        self.access.run_operation(&file.path, self.timing.read_timeout, move |_, report_progress| {
+            let result = read(&listed_file, report_progress);
+            if listed_file.is_unchanged() { Ok(result) } else { Err(io::Error::other("the file is being written")) }
+        })?
     }
 
     /// Returns the downloads of this host's settings, by the digest of their URL.
@@ -198,12 +263,12 @@ impl FeedDirectory {
         let now = UNIX_EPOCH + Duration::from_secs(unix_seconds);
         let options =
             ImportOptions { settings: settings.import.clone(), allow_empty, max_records, now, ..self.options.clone() };
-        let listed_file = file.clone();
-        let result = self.access.run_operation(&file.path, self.timing.read_timeout, move |path, report_progress| {
-            let result = import_files(&[path.into()], &options, report_progress);
-            if listed_file.is_unchanged() { Ok(result) } else { Err(io::Error::other("the file is being written")) }
+        let create_refusal = |error: io::Error| FileRefusal { cause: error.to_string(), is_permanent: false };
+        let file_digest = self.read_digest(name, file).map_err(create_refusal)?;
+        let result = self.read_file(file, move |file, report_progress| {
+            import_files(std::slice::from_ref(&file.path), &options, report_progress)
         });
-        let result = result.flatten().map_err(|error| FileRefusal { cause: error.to_string(), is_permanent: false })?;
+        let result = result.map_err(create_refusal)?;
         let mut import = result.map_err(|error| FileRefusal {
             cause: match &error.reason {
                 reason @ RefusalReason::Empty => format!(
@@ -226,6 +291,7 @@ impl FeedDirectory {
             fingerprint: self.compute_fingerprint(file, settings),
             stamp: self.create_stamp(file),
             rules: settings.rules,
+            file_digest,
             transfer: file.transfer,
             ending: summary.ending.clone(),
             cancelled_count: summary.cancelled_count,

@@ -56,7 +56,7 @@ impl FeedFile {
     }
 
     /// Reads the present file of its path, and reports the size of each read.
-    pub fn compute_digest(&self, report_progress: &dyn Fn(u64)) -> io::Result<FileDigest> {
+    pub fn compute_digest(&self, report_progress: &(dyn Fn(u64) + Sync)) -> io::Result<FileDigest> {
         let (file, mut hasher) = (fs::File::open(&self.path)?, blake3::Hasher::new());
         while let byte_count @ 1.. = io::copy(&mut (&file).take(DIGEST_READ_BYTES), &mut hasher)? {
             report_progress(byte_count);

@@ -6,14 +6,17 @@ use std::time::{Duration, UNIX_EPOCH};
 use blindlist_feed::Ending;
 
 use crate::Hash;
-use crate::feed_files::Transfer;
+use crate::feed_files::{FileDigest, Transfer};
 use crate::feed_state::{AppliedFile, DelayedChanges, FeedState, FileTime, ImportStamp};
-use crate::guard::{FEW_ENTRIES, SizeChange, has_end_marker};
+use crate::guard::{FEW_ENTRIES, SHORT_LIST_ENTRIES, SizeChange, has_end_marker};
 
 /// A few unknown entries in place of over this many times as many are the links of an error response.
 const ERROR_RESPONSE_FACTOR: u64 = 10;
 /// A rolling window that lacks its last entry may fall to its count divided by this.
 const WINDOW_FALL_DIVISOR: u64 = 10;
+/// Successive falls need a person once the count is below its peak divided by this.
+const PEAK_FALL_DIVISOR: u64 = 2;
+const SHRUNK_FAULT_NAME: &str = "shrunk";
 /// The changes of one feed that wait for `removal_delay` at a time. It bounds the size of the replicated state.
 const MAX_DELAYED_COUNT: usize = 16_384;
 /// The last second that RFC 3339 can express.
@@ -43,6 +46,7 @@ pub struct ParsedFile {
     /// The other publisher that has imported the feed last, if the file may be an old copy from before this term.
     pub(crate) predecessor_id: Option<u64>,
     pub(crate) rules: FileRules,
+    pub(crate) file_digest: FileDigest,
     pub(crate) transfer: Transfer,
     pub(crate) ending: Ending,
     pub(crate) cancelled_count: u64,
@@ -64,6 +68,8 @@ pub(crate) struct FeedDifference {
     pub shared_count: u64,
     /// The entries and exceptions that the file lacks, apart from `expired_hashes`.
     pub missing_hashes: Vec<Hash>,
+    /// Whether `missing_hashes` has an exception.
+    pub lacks_exception: bool,
     /// The entries whose end the file states. No cut causes that, so no rule counts them.
     pub expired_hashes: Vec<Hash>,
     /// Whether the file has the last entry of the last complete one.
@@ -130,24 +136,46 @@ impl ParsedFile {
             self.ending.lacks_trailer.then(|| "truncated: the file lacks its trailer".to_owned())
         }
     }
-
-    /// Returns the start of the fault of a file that is not complete.
-    fn describe_incompleteness(&self, difference: &FeedDifference) -> Option<String> {
-        let missing_count = difference.missing_hashes.len() as u64;
-        let may_be_whole = self.is_declared_complete()
-            || difference.has_last_entry
-            || missing_count == 0
-            || (self.transfer != Transfer::Unconfirmed
-                && (missing_count <= FEW_ENTRIES || self.rules.is_rolling_window));
-        self.describe_truncation().or_else(|| {
-            (!may_be_whole).then(|| {
-                format!("incomplete: the file lacks {missing_count} entries, with the last one of its predecessor")
-            })
-        })
-    }
 }
 
 impl FeedState {
+    /// Returns whether the arrival of `file` is like that of an interrupted download.
+    ///
+    /// `curl -R` and `wget` give a whole file the server's time, which has whole seconds. An interrupted one keeps the
+    /// time of its last write.
+    fn may_be_interrupted(&self, file: &ParsedFile) -> bool {
+        let has_server_time = |(seconds, nanoseconds): FileTime| seconds > 0 && nanoseconds == 0;
+        file.transfer == Transfer::Unconfirmed
+            || (has_server_time(self.applied.modification_time) && !has_server_time(file.stamp.modification_time))
+    }
+
+    /// Returns the start of the fault of a file that is not complete.
+    fn describe_incompleteness(&self, file: &ParsedFile, difference: &FeedDifference) -> Option<String> {
+        let missing_count = difference.missing_hashes.len() as u64;
+        let may_lack_end = missing_count > 0 && !difference.has_last_entry;
+        let cause = if file.is_declared_complete() {
+            None
+        } else if self.may_be_interrupted(file) {
+            (may_lack_end || difference.lacks_exception || file.cancelled_count < self.applied.cancelled_count)
+                .then(|| "incomplete: the file may be an interrupted download".to_owned())
+        } else {
+            // A window replaces or drops its oldest entries. A cut keeps some entries, and lowers the count.
+            let size = SizeChange { is_rolling_window: false, ..self.compare_size(file, difference) };
+            let is_turnover =
+                file.rules.is_rolling_window && (missing_count >= size.previous_count || !size.is_large_fall());
+            (may_lack_end && missing_count > FEW_ENTRIES && !is_turnover).then(|| {
+                format!("incomplete: the file lacks {missing_count} entries, with the last one of its predecessor")
+            })
+        };
+        file.describe_truncation().or(cause)
+    }
+
+    /// Returns whether the feed must be imported again at `unix_seconds`, although its file is unchanged. That includes
+    /// an import by a clock that was ahead.
+    pub(crate) fn is_import_due(&self, unix_seconds: u64) -> bool {
+        self.next_import_time.is_some_and(|time| time <= unix_seconds) || unix_seconds < self.history.import_time
+    }
+
     /// Returns why `file` is an old copy.
     pub(crate) fn find_outdated_cause(
         &self,
@@ -155,29 +183,49 @@ impl FeedState {
         difference: &FeedDifference,
         unix_seconds: u64,
     ) -> Option<&'static str> {
+        if file.content_digest == self.content_digest || Some(file.file_digest) == self.history.file_digest {
+            return None;
+        }
+        // A return to the previous file undoes a mistake, and a server is its feed's source.
+        if self.history.count_later_files(file.file_digest).is_some_and(|count| count > 1)
+            && difference.missing_hashes.len() as u64 > FEW_ENTRIES
+            && file.url_digest.is_none()
+        {
+            return Some("the file is a copy of one that several others have followed");
+        }
         // An interrupted download has the time of its last write, which is later than that of the complete file.
         // It may also have been applied, so a file that continues the applied one may be older than that.
         let is_continuation = difference.missing_hashes.is_empty()
             && file.ending.last_entry != self.applied.last_entry
             && file.stamp.modification_time > self.applied.superseded_time;
-        let modification_time = match file.describe_incompleteness(difference) {
+        let modification_time = match self.describe_incompleteness(file, difference) {
             None if is_continuation => self.applied.superseded_time,
             None => self.applied.modification_time,
             Some(_) => self.stamp.modification_time,
         };
-        ImportStamp { modification_time, ..self.stamp }
-            .find_outdated_cause(file.stamp, file.predecessor_id.is_some(), unix_seconds)
-            .filter(|_| file.content_digest != self.content_digest)
+        ImportStamp { modification_time, ..self.stamp }.find_outdated_cause(
+            file.stamp,
+            file.predecessor_id.is_some(),
+            unix_seconds,
+        )
     }
 
-    /// Returns whether a file that fails the size guard may add its lines, and its fault.
-    fn guard_size(&self, file: &ParsedFile, difference: &FeedDifference) -> Option<(bool, String)> {
-        let size = SizeChange {
+    fn compare_size(&self, file: &ParsedFile, difference: &FeedDifference) -> SizeChange {
+        SizeChange {
             previous_count: self.applied.entry_count.saturating_sub(difference.expired_hashes.len() as u64),
             entry_count: file.entry_count,
             is_declared_complete: file.is_declared_complete(),
             is_rolling_window: file.rules.is_rolling_window,
-        };
+        }
+    }
+
+    /// Returns whether a file that fails the size guard may add its lines, and its fault.
+    fn guard_size(&self, file: &ParsedFile, difference: &FeedDifference) -> Option<(bool, String)> {
+        let size = self.compare_size(file, difference);
+        let peak_count = self.history.get_peak_count().saturating_sub(difference.expired_hashes.len() as u64);
+        let is_gradual_fall = size.entry_count < size.previous_count.min(peak_count / PEAK_FALL_DIVISOR)
+            && peak_count > SHORT_LIST_ENTRIES
+            && !size.is_rolling_window;
         let is_error_response = difference.shared_count == 0
             && (1..=FEW_ENTRIES).contains(&size.entry_count)
             && size.entry_count * ERROR_RESPONSE_FACTOR < size.previous_count
@@ -189,9 +237,11 @@ impl FeedState {
             if (SizeChange { previous_count: self.applied.nonzero_count, ..size }).is_large_rise() {
                 (false, "grown", self.applied.nonzero_count, "is ignored")
             } else if is_error_response {
-                (false, "shrunk", size.previous_count, "may be an error response, and is ignored")
+                (false, SHRUNK_FAULT_NAME, size.previous_count, "may be an error response, and is ignored")
             } else if size.is_large_fall() || is_window_cut {
-                (true, "shrunk", size.previous_count, "removes nothing")
+                (true, SHRUNK_FAULT_NAME, size.previous_count, "removes nothing")
+            } else if is_gradual_fall {
+                (true, SHRUNK_FAULT_NAME, peak_count, "continues the falls of a day, and removes nothing")
             } else {
                 return None;
             };
@@ -207,6 +257,10 @@ impl FeedState {
     /// Decides what `file` may change, and records it with any hold.
     pub(crate) fn guard_file(&mut self, file: &ParsedFile, difference: &FeedDifference, unix_seconds: u64) -> Verdict {
         self.select_source(file);
+        // The passing of time ends no such hold.
+        if !self.hold.as_ref().is_some_and(|fault| fault.starts_with(SHRUNK_FAULT_NAME)) {
+            self.history.remove_old_peaks(unix_seconds);
+        }
         let previous = std::mem::take(&mut self.delayed);
         // Only another response shows that the changes of one that may have been interrupted have lasted.
         let may_end_delay =
@@ -226,10 +280,13 @@ impl FeedState {
             self.record_applied_count(file.entry_count.max(self.applied.entry_count));
             return verdict;
         }
-        let Some(cause) = file.describe_incompleteness(difference).filter(|_| !is_due(&change_time)) else {
-            if file.describe_truncation().is_none() {
+        let cause = self.describe_incompleteness(file, difference);
+        let is_likely_cut = cause.is_some() && (file.describe_truncation().is_some() || self.may_be_interrupted(file));
+        let Some(cause) = cause.filter(|_| !is_due(&change_time)) else {
+            if !is_likely_cut {
                 self.record_applied_time(file, !difference.missing_hashes.is_empty(), unix_seconds);
             }
+            self.record_expiries(difference);
             self.record_applied_file(file);
             return Verdict::Apply;
         };
@@ -246,7 +303,7 @@ impl FeedState {
         let start_times = self.delayed.start_times.values().chain(&self.delayed.cancellation_loss_time);
         let due_times = start_times.chain([&change_time]).map(|time| compute_due_time(*time));
         self.next_import_time = due_times.chain(self.next_import_time).min();
-        let window_setting = if cause.starts_with("incomplete") {
+        let window_setting = if !is_likely_cut && !file.rules.is_rolling_window {
             ", or `rolling_window = true` if it holds only recent entries"
         } else {
             ""
@@ -274,8 +331,14 @@ impl FeedState {
 
     /// Returns the verdict that adds a file's lines, and applies its expiries and its changes to `due_hashes`.
     fn add_lines(&mut self, difference: &FeedDifference, due_hashes: impl IntoIterator<Item = Hash>) -> Verdict {
-        self.applied.entry_count = self.applied.entry_count.saturating_sub(difference.expired_hashes.len() as u64);
+        self.record_expiries(difference);
         Verdict::AddLines { due_hashes: difference.expired_hashes.iter().copied().chain(due_hashes).collect() }
+    }
+
+    fn record_expiries(&mut self, difference: &FeedDifference) {
+        let expired_count = difference.expired_hashes.len() as u64;
+        self.applied.entry_count = self.applied.entry_count.saturating_sub(expired_count);
+        self.history.record_expiries(expired_count);
     }
 
     /// Forgets the modification times if `file` comes from another URL, with whose times they do not compare.
@@ -293,12 +356,14 @@ impl FeedState {
         let time = self.stamp.modification_time;
         (self.applied.modification_time, self.applied.superseded_time) = (time, time);
         self.record_applied_file(file);
+        self.history.clear_peaks();
     }
 
     /// Ends every hold, and returns since when the feed's file has had the contents of `file`.
     fn record_import(&mut self, file: &ParsedFile, unix_seconds: u64) -> u64 {
         let change_time = self.change_time.filter(|_| self.content_digest == file.content_digest);
         let change_time = change_time.unwrap_or(unix_seconds).min(unix_seconds);
+        self.history.record_import(file.file_digest, unix_seconds);
         *self = Self {
             id: self.id,
             stamp: self.stamp.advance_to(file.stamp, unix_seconds),
@@ -313,6 +378,7 @@ impl FeedState {
             is_rolled_back: false,
             url_digest: file.url_digest.clone(),
             delayed: DelayedChanges::default(),
+            history: std::mem::take(&mut self.history),
         };
         change_time
     }
@@ -332,9 +398,13 @@ impl FeedState {
         self.applied =
             AppliedFile { last_entry: file.ending.last_entry, cancelled_count: file.cancelled_count, ..self.applied };
         self.record_applied_count(file.entry_count);
+        self.history.record_applied_file(file.file_digest);
     }
 
     fn record_applied_count(&mut self, entry_count: u64) {
+        if entry_count < self.applied.entry_count {
+            self.history.record_fall(self.applied.entry_count);
+        }
         self.applied.entry_count = entry_count;
         if entry_count > 0 {
             self.applied.nonzero_count = entry_count;

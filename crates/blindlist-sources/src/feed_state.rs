@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use crate::Hash;
+use crate::feed_history::FeedHistory;
 
 /// A modification time, in Unix seconds and nanoseconds.
 pub(crate) type FileTime = (i64, i64);
@@ -66,6 +67,9 @@ pub(crate) struct FeedState {
     /// The digest of the URL from which its last file was downloaded.
     pub url_digest: Option<String>,
     pub delayed: DelayedChanges,
+    /// [`encode_feeds`](crate::feed_history::encode_feeds) writes it.
+    #[serde(skip)]
+    pub history: FeedHistory,
 }
 
 /// Since when every file of a feed has had each change that waits for `removal_delay`, in Unix seconds.

@@ -9,7 +9,9 @@ use rayon::prelude::*;
 use crate::catalog::{Catalog, SourceId};
 use crate::contents::StatedEntry;
 use crate::entry::{Entry, Listing};
+use crate::feed_files::FileDigest;
 use crate::feed_guard::{FeedDifference, Verdict};
+use crate::feed_history::Claim;
 use crate::feed_state::{AppliedFile, FeedState, ImportStamp, PublishedSettings};
 use crate::guard::{SizeChange, list_unterminated_hashes};
 use crate::reserved_keys::is_reserved_key;
@@ -79,12 +81,14 @@ pub struct FeedBatch {
     pub(crate) settings: Option<PublishedSettings>,
     /// Becomes the importer of the removed feeds, so that their last importer does not restore them from its copy.
     pub(crate) remover_id: Option<u64>,
+    /// The new claims and answers, with the name of their feed. They precede the imports.
+    pub(crate) claims: Vec<(String, FileDigest, Claim)>,
 }
 
 impl FeedBatch {
     /// Returns whether the batch changes nothing.
     pub fn is_empty(&self) -> bool {
-        self.feeds.is_empty() && self.settings.is_none()
+        self.feeds.is_empty() && self.settings.is_none() && self.claims.is_empty()
     }
 
     /// Adds the feed `name` once. Its `contents` have no deletes, and are empty for `Remove`.
@@ -192,6 +196,9 @@ impl Sources<'_> {
         let (mut refusals, mut candidates) = (BTreeMap::new(), Vec::new());
         let mut catalog = self.catalog.clone();
         catalog.settings = batch.settings.as_ref().unwrap_or(&self.catalog.settings).clone();
+        for (name, file_digest, claim) in &batch.claims {
+            catalog.feeds.get_mut(name).map(|feed| feed.history.claims.insert(*file_digest, *claim));
+        }
         for (feed_index, ChangedFeed { name, action, .. }) in (0..).zip(&batch.feeds) {
             let mut candidate = Candidate { feed_index, difference: FeedDifference::default(), is_unchanged: false };
             if let FeedAction::Import(file) = action {
@@ -286,9 +293,11 @@ impl Sources<'_> {
         let (expired_hashes, mut missing_hashes): (Vec<_>, Vec<_>) =
             absent_hashes.into_iter().partition(|hash| file.expired_hashes.binary_search(hash).is_ok());
         let missing_exceptions = known_exceptions().filter(|known| !exceptions.contains(*known));
+        let missing_entry_count = missing_hashes.len();
         missing_hashes.extend(missing_exceptions.map(|expression| hash_expression(expression)));
         Ok(FeedDifference {
             shared_count,
+            lacks_exception: missing_hashes.len() > missing_entry_count,
             missing_hashes,
             expired_hashes,
             has_last_entry: feed.applied.last_entry.is_some_and(|hash| batch.find_record(feed_index, hash).is_some()),

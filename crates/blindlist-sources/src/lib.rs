@@ -18,6 +18,7 @@ mod expiry;
 mod feed_directory;
 mod feed_files;
 mod feed_guard;
+mod feed_history;
 mod feed_rollback;
 mod feed_settings;
 mod feed_state;

@@ -23,6 +23,8 @@ use crate::feed_files::{FeedFile, FileDigest, Transfer};
 const ACCEPTED_TYPES: &str = "*/*, application/taxii+json;version=2.1";
 /// A download that outlasts its timeout by this waits for the disk.
 const OVERDUE_MARGIN: Duration = Duration::from_secs(30);
+/// How often a command checks whether a running request has ended.
+const RESERVATION_INTERVAL: Duration = Duration::from_millis(50);
 
 /// How one feed is downloaded.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -120,6 +122,24 @@ impl Downloader {
         downloads.into_iter().filter_map(start_download).collect()
     }
 
+    /// Requests the download `digest` now, and returns whether the request has succeeded. A running request ends first,
+    /// unless `is_current` becomes false.
+    pub fn request_download(
+        &self,
+        digest: &str,
+        settings: &DownloadSettings,
+        (term_start, now): (Option<Duration>, Instant),
+        is_current: &dyn Fn() -> bool,
+    ) -> bool {
+        while is_current() {
+            if let Some(state) = self.reserve_request(digest, |_| true) {
+                return self.run_request(digest.to_owned(), settings, state, (term_start, now));
+            }
+            thread::sleep(RESERVATION_INTERVAL);
+        }
+        false
+    }
+
     /// Marks the download `digest` as running and returns its state, if it `is_due` and does not run yet.
     fn reserve_request(&self, digest: &str, is_due: impl Fn(&DownloadState) -> bool) -> Option<DownloadState> {
         let mut states = lock(&self.states);
@@ -130,22 +150,25 @@ impl Downloader {
         })
     }
 
+    /// Returns whether the request has succeeded.
     fn run_request(
         &self,
         digest: String,
         settings: &DownloadSettings,
         mut state: DownloadState,
         (term_start, now): (Option<Duration>, Instant),
-    ) {
+    ) -> bool {
         let result = self.download_file(&self.directory.join(&digest), settings, &mut state);
         (state.error, state.request_start) = (result.err().map(|error| error.to_string()), None);
-        if state.error.is_none() {
+        let has_succeeded = state.error.is_none();
+        if has_succeeded {
             state.term_start = term_start;
         }
         // The next poll repeats a request that has failed, or may have been interrupted.
         let is_confirmed = state.file.as_ref().is_some_and(|file| file.transfer != Transfer::Unconfirmed);
-        state.interval_start = (state.error.is_none() && is_confirmed).then_some(now);
+        state.interval_start = (has_succeeded && is_confirmed).then_some(now);
         lock(&self.states).insert(digest, state);
+        has_succeeded
     }
 
     fn download_file(

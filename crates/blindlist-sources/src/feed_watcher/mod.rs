@@ -14,6 +14,7 @@ use std::time::{Duration, Instant};
 use blindlist_runtime::lock;
 
 pub use self::report::{FEED_DIRECTORY_NAME, FeedReport, FeedsReport};
+use self::takeover::PollRecord;
 use crate::catalog::Catalog;
 use crate::feed_files::{DirectoryListing, FeedFile, SETTINGS_FILE_NAME, may_be_temporary};
 use crate::feed_settings::{WatchedSettings, normalize_settings, parse_settings, redact_invalid_tables};
@@ -40,6 +41,8 @@ struct LocalState {
     initial_files: BTreeMap<String, FeedFile>,
     /// The fingerprint of the last file of each feed that is not worth parsing again, and its fault.
     rejections: BTreeMap<String, (String, String)>,
+    /// Since when the claim for each feed's inherited file has been seen to be open.
+    claim_times: BTreeMap<String, Instant>,
 }
 
 /// The directory and the saved version at one time.
@@ -74,8 +77,8 @@ pub struct FeedWatcher {
     file_faults: Mutex<Faults>,
     /// Whether `file_faults` comes from a reading of the directory.
     has_polled: AtomicBool,
-    /// The files of this process's last whole poll as the leader.
-    polled_files: Mutex<Vec<FeedFile>>,
+    /// This process's last whole poll as the leader.
+    last_poll: Mutex<PollRecord>,
     /// Whether the last poll has found this publisher to be the importer of a feed with a `url`.
     is_download_importer: AtomicBool,
     /// Whether a download has ended since the last poll started.
@@ -95,7 +98,7 @@ impl FeedWatcher {
             local_state: Mutex::default(),
             file_faults: Mutex::default(),
             has_polled: false.into(),
-            polled_files: Mutex::default(),
+            last_poll: Mutex::default(),
             is_download_importer: false.into(),
             has_new_download: Arc::default(),
             report,
@@ -180,6 +183,7 @@ impl FeedWatcher {
             .query_list(|sources| Ok((sources.catalog.clone(), sources.get_max_records(), sources.unix_seconds)))?;
         let mut listing = self.directory.list_files().map_err(create_directory_failure)?;
         local.mark_initial_files(&mut listing);
+        self.directory.retain_seen_files(|name| listing.files.contains_key(name) || catalog.feeds.contains_key(name));
         Ok(Snapshot { listing, listing_time: Instant::now(), catalog, max_records, unix_seconds })
     }
 
@@ -231,6 +235,10 @@ impl FeedWatcher {
         if local.term_start.is_none() {
             lock(&self.file_faults).clear();
             self.has_polled.store(false, Ordering::Release);
+            // As a successor it will need to know which files this host has had.
+            for (name, file) in snapshot.listing.iter_files() {
+                let _ = self.directory.read_digest(name, file);
+            }
             let feeds = parse_settings(&snapshot.catalog.settings.text).map_err(create_directory_failure)?;
             self.directory.add_downloads(&mut snapshot.listing, &feeds, None);
             // The successor gets one interval for its imports. Two importers would otherwise depose each other.
@@ -238,7 +246,7 @@ impl FeedWatcher {
         }
         let result = self.publish_snapshot(&mut local, &mut snapshot);
         if local.term_start == self.editor.get_term_start() {
-            *lock(&self.polled_files) = snapshot.listing.iter_files().map(|(_, file)| file.clone()).collect();
+            *lock(&self.last_poll) = PollRecord::new(&snapshot);
         }
         result
     }
@@ -260,6 +268,7 @@ impl FeedWatcher {
         local.rejections.retain(|name, _| files.contains_key(name));
         let (mut batch, mut fingerprints) = (FeedBatch::default(), BTreeMap::new());
         batch.settings = settings.update;
+        self.answer_claims(&mut batch, snapshot);
         for (name, file) in files {
             let result = match (file, &settings.feeds.remove(name).unwrap_or_else(|| Ok(WatchedSettings::default()))) {
                 (Ok(_), Ok(WatchedSettings { download: None, .. }))
@@ -268,8 +277,9 @@ impl FeedWatcher {
                     Err(TEMPORARY_FAULT.into())
                 }
                 (Ok(file), Ok(settings)) => {
-                    fingerprints.insert(name, self.compute_rejection_key(snapshot, (name, file), settings));
-                    self.add_file(&mut batch, local, snapshot, (name, file), settings)
+                    let predecessor_id = self.claim_file(&mut batch, local, snapshot, (name, file));
+                    fingerprints.insert(name, self.compute_rejection_key(snapshot, file, settings, predecessor_id));
+                    self.add_file(&mut batch, local, snapshot, (name, file), settings, predecessor_id)
                 }
                 (Err(error), _) if error.kind() == ErrorKind::NotFound && feeds.contains_key(name) => {
                     Err(MISSING_FAULT.into())
@@ -298,11 +308,12 @@ impl FeedWatcher {
     fn compute_rejection_key(
         &self,
         snapshot: &Snapshot,
-        (name, file): (&str, &FeedFile),
+        file: &FeedFile,
         settings: &WatchedSettings,
+        predecessor_id: Option<u64>,
     ) -> String {
         let fingerprint = self.directory.compute_fingerprint(file, settings);
-        format!("{fingerprint} {} {:?}", snapshot.max_records, self.find_predecessor(snapshot, name))
+        format!("{fingerprint} {} {predecessor_id:?}", snapshot.max_records)
     }
 
     /// Adds `file` to `batch` if it differs from that of the published feed `name` or is due, or returns its fault.
@@ -313,17 +324,18 @@ impl FeedWatcher {
         snapshot: &Snapshot,
         (name, file): (&str, &FeedFile),
         settings: &WatchedSettings,
+        predecessor_id: Option<u64>,
     ) -> Result<(), String> {
         let feed = snapshot.catalog.feeds.get(name);
         if let Some(feed) = feed {
-            let is_due = feed.next_import_time.is_some_and(|time| time <= snapshot.unix_seconds);
+            let is_due = feed.is_import_due(snapshot.unix_seconds);
             if feed.is_rolled_back
                 || (!is_due && feed.fingerprint == self.directory.compute_fingerprint(file, settings))
             {
                 return Ok(());
             }
         }
-        let key = self.compute_rejection_key(snapshot, (name, file), settings);
+        let key = self.compute_rejection_key(snapshot, file, settings, predecessor_id);
         if let Some((_, fault)) = local.rejections.get(name).filter(|(rejected_key, _)| *rejected_key == key) {
             return Err(fault.clone());
         }
@@ -343,7 +355,7 @@ impl FeedWatcher {
             local.rejections.extend(refusal.is_permanent.then(|| (name.to_owned(), (key, fault.clone()))));
             fault
         })?;
-        parsed.predecessor_id = self.find_predecessor(snapshot, name);
+        parsed.predecessor_id = predecessor_id;
         let is_adopted = feed.is_none() && self.directory.is_published_in_format_1(file);
         batch.add_feed(
             name.to_owned(),

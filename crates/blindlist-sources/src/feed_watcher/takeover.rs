@@ -6,6 +6,10 @@
 //!
 //! The last *importer* of a name therefore stays responsible for it as a standby, and takes over when its file changes.
 //! A leader relieves it by importing the same entries, or a file of its own term.
+//!
+//! If the importer's host is lost, nobody takes over. So a successor whose host has had the last imported bytes, and now
+//! has new ones, saves a *claim* for those. The importer takes over to answer it. Without an answer the successor imports
+//! its file after `claim_timeout`.
 
 use std::time::Duration;
 
@@ -14,7 +18,31 @@ use blindlist_runtime::lock;
 use super::{FeedWatcher, LocalState, Snapshot};
 use crate::catalog::Catalog;
 use crate::feed_files::{DirectoryListing, FeedFile};
-use crate::{EditContext, Failure, Update};
+use crate::feed_history::Claim;
+use crate::feed_state::FeedState;
+use crate::{EditContext, Failure, FeedBatch, Update};
+
+/// A leader's poll. Another one with the same values would refuse the same files.
+#[derive(Default)]
+pub(super) struct PollRecord {
+    files: Vec<FeedFile>,
+    settings_text: String,
+    max_records: u64,
+}
+
+impl PollRecord {
+    /// A frozen list has refused no file for its contents.
+    pub(super) fn new(Snapshot { catalog, listing, max_records, .. }: &Snapshot) -> Self {
+        let files = listing.iter_files().filter(|_| !catalog.is_frozen).map(|(_, file)| file.clone()).collect();
+        Self { files, settings_text: catalog.settings.text.clone(), max_records: *max_records }
+    }
+
+    fn has_file(&self, snapshot: &Snapshot, file: &FeedFile) -> bool {
+        self.settings_text == snapshot.catalog.settings.text
+            && self.max_records == snapshot.max_records
+            && self.files.contains(file)
+    }
+}
 
 impl LocalState {
     /// Sets the `initial_names` of `listing`. For a standby those are all.
@@ -49,18 +77,93 @@ impl FeedWatcher {
         catalog.feeds.values().any(|feed| feed.url_digest.is_some() && feed.stamp.publisher_id == own_id)
     }
 
-    /// Makes a standby the leader, if it is the importer of a file that has changed. A file that it has polled as the
-    /// leader does not count, so one that is refused moves the leadership only once.
-    pub(super) fn take_over_changed_files(&self, Snapshot { catalog, listing, .. }: &Snapshot) -> Result<(), Failure> {
+    /// Like [`Self::find_predecessor`], but returns `None` once a claim for `file` has succeeded. Adds a new claim to
+    /// `batch`.
+    pub(super) fn claim_file(
+        &self,
+        batch: &mut FeedBatch,
+        local: &mut LocalState,
+        snapshot: &Snapshot,
+        (name, file): (&str, &FeedFile),
+    ) -> Option<u64> {
+        let predecessor_id = self.find_predecessor(snapshot, name)?;
+        let Some(feed) =
+            snapshot.catalog.feeds.get(name).filter(|feed| feed.url_digest.is_none() && !feed.is_rolled_back)
+        else {
+            return Some(predecessor_id);
+        };
+        let (history, seen_digests) = (&feed.history, self.directory.list_seen_digests(name));
+        let last_digest = history.file_digest.filter(|digest| seen_digests.contains(digest));
+        let file_digest = last_digest.and_then(|_| self.directory.read_digest(name, file).ok());
+        let is_new = |digest: &_| Some(*digest) != last_digest && history.count_later_files(*digest).is_none();
+        let Some(file_digest) = file_digest.filter(is_new) else { return Some(predecessor_id) };
+        let has_succeeded = match history.claims.get(&file_digest) {
+            None => {
+                batch.claims.push((name.to_owned(), file_digest, Claim::Open));
+                false
+            }
+            Some(Claim::Open) => {
+                let now = self.editor.read_monotonic_time();
+                let start = local.claim_times.entry(name.to_owned()).or_insert(now);
+                // The importer cannot answer while the list is frozen.
+                *start = if snapshot.catalog.is_frozen { now } else { *start };
+                now.duration_since(*start) >= self.directory.timing.claim_timeout
+            }
+            Some(answer) => *answer == Claim::Confirmed,
+        };
+        (!has_succeeded).then_some(predecessor_id)
+    }
+
+    /// Adds to `batch` the answer to each open claim for a feed that this publisher has imported last.
+    pub(super) fn answer_claims(&self, batch: &mut FeedBatch, Snapshot { catalog, listing, .. }: &Snapshot) {
+        for name in self.list_claimed_feeds(catalog) {
+            let file = listing.files.get(name).and_then(|file| file.as_ref().ok());
+            let own_digest = file.and_then(|file| self.directory.read_digest(name, file).ok());
+            for (digest, _) in catalog.feeds[name].history.claims.iter().filter(|(_, claim)| **claim == Claim::Open) {
+                let answer = if Some(*digest) == own_digest { Claim::Confirmed } else { Claim::Rejected };
+                batch.claims.push((name.clone(), *digest, answer));
+            }
+        }
+    }
+
+    /// Returns the feeds with a claim that this publisher must answer.
+    fn list_claimed_feeds<'a>(&self, catalog: &'a Catalog) -> impl Iterator<Item = &'a String> {
+        let own_id = Some(self.directory.publisher_id);
+        let feeds = catalog.feeds.iter();
+        feeds
+            .filter(move |(_, feed)| feed.stamp.publisher_id == own_id && feed.history.has_open_claim())
+            .map(|(name, _)| name)
+    }
+
+    /// Returns whether this host has not had the last imported file of the feed `name`, and its own `file` is an earlier
+    /// one or has never arrived.
+    pub(super) fn has_missed_delivery(&self, catalog: &Catalog, name: &str, file: Option<&FeedFile>) -> bool {
+        let is_foreign = |feed: &&FeedState| feed.stamp.publisher_id != Some(self.directory.publisher_id);
+        let Some(feed) = catalog.feeds.get(name).filter(is_foreign) else { return false };
+        let Some(file) = file else {
+            return feed.url_digest.is_none() && self.directory.list_seen_digests(name).is_empty();
+        };
+        let (Some(last_digest), Ok(digest)) = (feed.history.file_digest, self.directory.read_digest(name, file)) else {
+            return false;
+        };
+        !self.directory.list_seen_digests(name).contains(&last_digest)
+            && (file.modification_time < feed.stamp.modification_time
+                || feed.history.count_later_files(digest).is_some())
+    }
+
+    /// Makes a standby the leader, if it is the importer of a file that has changed or is claimed. A file that it has
+    /// polled as the leader does not count, so one that is refused moves the leadership only once.
+    pub(super) fn take_over_changed_files(&self, snapshot: &Snapshot) -> Result<(), Failure> {
+        let Snapshot { catalog, listing, .. } = snapshot;
         let is_changed = |(name, file): &(&str, &FeedFile)| {
             self.find_importer(catalog, name) == Some(self.directory.publisher_id)
                 && catalog.get_stamp(name).file_identity != file.identity
                 && !catalog.feeds.get(*name).is_some_and(|feed| feed.is_rolled_back)
-                && !lock(&self.polled_files).contains(file)
+                && !lock(&self.last_poll).has_file(snapshot, file)
         };
-        let Some((name, _)) = listing.iter_files().find(is_changed).filter(|_| !catalog.is_frozen) else {
-            return Ok(());
-        };
+        let changed_name = listing.iter_files().find(is_changed).map(|(name, _)| name);
+        let name = changed_name.or_else(|| self.list_claimed_feeds(catalog).next().map(String::as_str));
+        let Some(name) = name.filter(|_| !catalog.is_frozen) else { return Ok(()) };
         tracing::info!("taking over: {name:?} has changed, and the leader has not imported it");
         self.take_over()
     }

@@ -5,6 +5,7 @@ use std::net::TcpListener;
 use std::thread::JoinHandle;
 use std::time::Duration;
 
+use blindlist_sources::EditContext;
 use flate2::write::GzEncoder;
 use serde_json::{Value, json};
 
@@ -53,7 +54,7 @@ impl Fixture {
 }
 
 /// Returns the request in lowercase.
-pub fn answer_request(listener: &TcpListener, response: &[u8]) -> String {
+fn answer_request(listener: &TcpListener, response: &[u8]) -> String {
     let (mut stream, _) = listener.accept().unwrap();
     let lines = BufReader::new(&stream).lines().map(Result::unwrap);
     let request: String = lines.take_while(|line| !line.is_empty()).collect();
@@ -270,4 +271,39 @@ fn no_mistake_in_the_settings_replicates_a_token() {
         let state = fixture.publisher.get_version().metadata.encode();
         assert!(!state.windows(6).any(|window| window == b"secret"), "{settings}");
     }
+}
+
+#[test]
+fn accept_applies_no_download_of_an_earlier_term_unless_the_server_confirms_it() {
+    let (mut fixture, [first, second, third]) =
+        (Fixture::new(""), [0..100, 10..130, 90..130].map(|indices| format_hosts("a", indices)));
+    fixture.serve_response(format_response("", &first));
+    fixture.publisher.elect_standby();
+    fixture.serve_response(format_response("", &second));
+    fixture.publisher.elect_standby();
+    let accept_feed = |response: String| {
+        std::thread::scope(|scope| {
+            let listener = fixture.listener.try_clone().unwrap();
+            let result = scope.spawn(|| fixture.publisher.watcher.accept_feed("feed", EditContext::default()));
+            std::thread::spawn(move || answer_request(&listener, response.as_bytes()));
+            result.join().unwrap()
+        })
+    };
+    let failure = accept_feed("HTTP/1.1 503 Busy\r\n\r\n".into()).unwrap_err().to_string();
+    assert!(failure.contains("may be older") && failure.contains("503"), "{failure}");
+    fixture.publisher.expect_list(&second);
+    accept_feed(format_response("", &third)).unwrap();
+    fixture.publisher.expect_list(&third);
+}
+
+#[test]
+fn step_of_the_wall_clock_moves_no_download() {
+    let fixture = Fixture::new("");
+    fixture.publisher.shift_wall_clock(86_400);
+    fixture.serve_response(format_response("", "a.example\n"));
+    fixture.publisher.shift_wall_clock(-86_400);
+    fixture.serve_response(format_response("", "b.example\n"));
+    fixture.publisher.expect_list("b.example\n");
+    fixture.publisher.shift_wall_clock(86_400);
+    assert!(fixture.publisher.watcher.start_downloads().is_empty());
 }

@@ -1,7 +1,7 @@
 //! Damaged files, old copies, and the good files that end their faults.
 
 use std::fs;
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use blindlist_sources::{EditContext, SizeOverrides, Update};
 use blindlist_table::Change;
@@ -370,4 +370,65 @@ fn published_settings_apply_while_the_file_is_older_missing_or_inherited() {
     publisher.accept_feed("feeds.toml");
     publisher.watcher.poll_directory();
     publisher.expect_list("c.example\n");
+}
+
+#[test]
+fn copy_of_an_earlier_file_with_a_new_time_is_outdated_unless_it_undoes_the_last_change() {
+    let mut publisher = Publisher::new();
+    let [first, second, third] = [0..100, 5..110, 10..120].map(|indices| format_hosts("a", indices) + "last.example\n");
+    for contents in [&first, &second, &third] {
+        assert_eq!(publisher.update_feed("feed", contents), "ok");
+    }
+    publisher.fail_over();
+    assert_eq!(publisher.update_feed("feed", &first), "outdated");
+    publisher.advance_clock(Duration::from_hours(100));
+    publisher.expect_list(&third);
+    assert_eq!(publisher.update_feed("feed", &second), "ok");
+    publisher.expect_list(&second);
+    publisher.write_file("feed", &first);
+    publisher.accept_feed("feed");
+    publisher.expect_list(&first);
+}
+
+#[test]
+fn download_that_lacks_the_time_of_its_server_and_the_end_of_the_feed_removes_nothing_and_outdates_nothing() {
+    let rules = String::from_iter(format_hosts("a", 0..120).lines().map(|host| format!("||{host}^\n")));
+    for whole in [rules.clone(), rules.clone() + "@@||a-1.example^\n@@||a-2.example^\n", rules + "@@||a-1.example/x\n"]
+    {
+        for delay in [Duration::ZERO, Duration::from_hours(2)] {
+            let publisher = Publisher::new();
+            write_dated_file(&publisher, "feed", &whole, 10);
+            let expected = publisher.list_records();
+            publisher.write_file("feed", &whole[..=whole.trim_end().rfind('\n').unwrap()]);
+            let write_time = UNIX_EPOCH + Duration::from_hours(30 * 24) + Duration::from_millis(1);
+            fs::File::open(publisher.get_directory().join("feed")).unwrap().set_modified(write_time).unwrap();
+            publisher.watcher.poll_directory();
+            assert!(publisher.get_fault("feed").starts_with("incomplete"), "{}", publisher.get_fault("feed"));
+            assert_eq!(publisher.list_records(), expected);
+            publisher.advance_clock(delay);
+            write_dated_file(&publisher, "feed", &whole, 10);
+            assert_eq!((publisher.get_fault("feed"), publisher.list_records()), ("ok".into(), expected));
+        }
+    }
+}
+
+/// Bug 3062: these bytes and times also result from the withdrawal of the last entries, which must apply at once.
+#[test]
+#[should_panic(expected = "0 extra and 3 missing records")]
+fn known_issue_3062_cut_within_the_last_five_lines_removes_nothing() {
+    let publisher = Publisher::new();
+    publisher.update_feed("feed", format_hosts("a", 0..700));
+    publisher.update_feed("feed", format_hosts("a", 0..697));
+    publisher.expect_list(format_hosts("a", 0..700));
+}
+
+/// Bug 3063: these bytes and times also result from an undo of the last change, which must apply at once.
+#[test]
+#[should_panic(expected = "0 extra and 20 missing records")]
+fn known_issue_3063_copy_of_the_previous_file_with_a_new_time_removes_nothing() {
+    let publisher = Publisher::new();
+    for indices in [20..200, 0..200, 20..200] {
+        publisher.update_feed("feed", format_hosts("a", indices));
+    }
+    publisher.expect_list(format_hosts("a", 0..200));
 }

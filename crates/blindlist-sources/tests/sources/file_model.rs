@@ -129,6 +129,8 @@ struct FeedModel {
     imported: Option<((Texts, Texts), u64)>,
     /// The clock step since which every file has lacked an entry or exception, or had it as a new unterminated line.
     delayed: BTreeMap<String, u64>,
+    /// The text of each file that has applied, with the newest last.
+    applied_texts: Vec<String>,
     last_entry: Option<String>,
     applied_count: usize,
     /// The latest day of any imported file, of a terminated one that was applied, and of one that has lost an entry.
@@ -143,6 +145,8 @@ impl FeedModel {
     fn apply_file(&mut self, file: &File) {
         (self.entries, self.exceptions) = file.get_contents();
         (self.last_entry, self.applied_count) = (file.entries.last().cloned(), file.entries.len());
+        self.applied_texts.retain(|text| *text != file.format_text(0));
+        self.applied_texts.push(file.format_text(0));
     }
 
     fn record_file(&mut self, file: &File, clock: u64, publisher: u64) -> u64 {
@@ -164,7 +168,9 @@ impl FeedModel {
             && file.entries.last() != self.last_entry.as_ref()
             && file.day > self.superseded_day;
         let is_old = !is_continuation && file.day < if is_complete { self.applied_day } else { self.latest_day };
-        if self.is_rolled_back || (is_changed && (is_old || is_inherited)) {
+        let is_copy =
+            missing_count > 5 && self.applied_texts.iter().rev().skip(2).any(|text| *text == file.format_text(0));
+        if self.is_rolled_back || (is_changed && (is_old || is_copy || is_inherited)) {
             return;
         }
         let is_due = clock >= self.record_file(file, clock, publisher) + 3;

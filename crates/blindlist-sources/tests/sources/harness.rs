@@ -5,7 +5,7 @@ use std::fs;
 use std::ops::Range;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicI64, AtomicU64, Ordering};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
@@ -28,8 +28,8 @@ pub struct Version {
     pub metadata: Metadata,
 }
 
-/// Also has the seconds by which its clock is ahead, and the start of its term.
-pub struct MemoryWriter(pub Mutex<Version>, AtomicU64, pub Mutex<Option<Duration>>);
+/// Also has the seconds by which its clocks are ahead, the start of its term, and the error of its wall clock.
+pub struct MemoryWriter(pub Mutex<Version>, AtomicU64, pub Mutex<Option<Duration>>, AtomicI64);
 
 impl VersionWriter for MemoryWriter {
     fn write_version(&self, planner: Planner, dry_run: bool, _: IsCurrent) -> Result<u64, Failure> {
@@ -53,7 +53,8 @@ impl VersionWriter for MemoryWriter {
     }
 
     fn read_unix_seconds(&self) -> u64 {
-        UNIX_EPOCH.elapsed().unwrap().as_secs() + self.1.load(Ordering::Relaxed)
+        let unix_seconds = UNIX_EPOCH.elapsed().unwrap().as_secs() + self.1.load(Ordering::Relaxed);
+        unix_seconds.saturating_add_signed(self.3.load(Ordering::Relaxed))
     }
 
     fn read_monotonic_time(&self) -> Instant {
@@ -153,7 +154,8 @@ impl Publisher {
     pub fn with_capacity(max_records: u64) -> Self {
         let table = Table::new(Geometry::new(max_records).unwrap(), Seed::default());
         let version = Version { number: 0, table, metadata: Metadata::default() };
-        let writer = Arc::new(MemoryWriter(Mutex::new(version), AtomicU64::default(), Some(Duration::ZERO).into()));
+        let writer =
+            Arc::new(MemoryWriter(Mutex::new(version), AtomicU64::default(), Some(Duration::ZERO).into(), 0.into()));
         let (editor, write_versions) = ListEditor::new(writer.clone(), PopularHosts::default());
         std::thread::spawn(write_versions);
         let [directory, data_directory, link_directory] = [(); 3].map(|()| tempfile::tempdir().unwrap());
@@ -196,8 +198,17 @@ impl Publisher {
 
     /// Advances the clock, and polls.
     pub fn advance_clock(&self, duration: Duration) {
-        self.writer.1.fetch_add(duration.as_secs(), Ordering::Relaxed);
+        self.shift_clocks(duration);
         self.watcher.poll_directory();
+    }
+
+    pub fn shift_clocks(&self, duration: Duration) {
+        self.writer.1.fetch_add(duration.as_secs(), Ordering::Relaxed);
+    }
+
+    /// Moves only the wall clock, and does not poll.
+    pub fn shift_wall_clock(&self, seconds: i64) {
+        self.writer.3.fetch_add(seconds, Ordering::Relaxed);
     }
 
     pub fn get_directory(&self) -> &Path {

@@ -3,6 +3,7 @@
 mod allowlist;
 mod decision_rules;
 mod decisions;
+mod download_model;
 mod downloads;
 mod editor;
 mod entry_model;

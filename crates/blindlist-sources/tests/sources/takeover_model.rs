@@ -6,21 +6,24 @@
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
 use std::sync::{Arc, Mutex};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use blindlist_sources::{EditContext, Failure, FeedWatcher, IsCurrent, ListEditor, Planner, Query, VersionWriter};
+use blindlist_table::{Geometry, Table};
 use proptest::collection::vec;
 use proptest::prelude::*;
 
-use crate::harness::{MemoryWriter, Publisher, advance_file_clock, create_watcher};
+use crate::harness::{MemoryWriter, Publisher, Version, advance_file_clock, create_watcher, format_hosts};
 
 const HOST_COUNT: usize = 3;
 const FEED_NAMES: [&str; 2] = ["first", "second"];
 /// The contents that every import refuses. Each of the lower ones is one entry.
 const INVALID_CONTENTS: usize = 3;
+/// One entry that no random revision has.
+const NEW_CONTENTS: usize = 4;
 
 /// The index of the leader's host, and the start of its term.
-type Term = Arc<Mutex<(usize, Duration)>>;
+pub type Term = Arc<Mutex<(usize, Duration)>>;
 
 /// Takes over for a write, as a standby does.
 struct HostWriter {
@@ -45,6 +48,28 @@ impl VersionWriter for HostWriter {
         let (leader_index, start) = *self.term.lock().unwrap();
         (leader_index == self.host_index).then_some(start)
     }
+
+    fn read_unix_seconds(&self) -> u64 {
+        self.writer.read_unix_seconds()
+    }
+
+    fn read_monotonic_time(&self) -> Instant {
+        self.writer.read_monotonic_time()
+    }
+}
+
+/// Returns a new process of the host `host_index`, whose directory is that of `files`.
+pub fn start_watcher(
+    list: &Publisher,
+    term: &Term,
+    host_index: usize,
+    files: &Publisher,
+    publisher_id: u64,
+) -> FeedWatcher {
+    let writer = HostWriter { writer: list.writer.clone(), term: term.clone(), host_index };
+    let (editor, write_versions) = ListEditor::new(Arc::new(writer), Default::default());
+    std::thread::spawn(write_versions);
+    create_watcher(files.get_directory(), files.get_directory(), publisher_id, &editor)
 }
 
 struct Host {
@@ -73,6 +98,8 @@ enum Operation {
     ChangeMode(usize, usize),
     /// The source retires the feed, and a person removes it at the leader.
     Remove(usize),
+    /// Hours pass while every host polls.
+    Wait,
 }
 
 fn generate_operation() -> impl Strategy<Value = Operation> {
@@ -91,6 +118,10 @@ fn generate_operation() -> impl Strategy<Value = Operation> {
     ]
 }
 
+fn generate_timed_operation() -> impl Strategy<Value = Operation> {
+    prop_oneof![12 => generate_operation(), 1 => Just(Operation::Wait)]
+}
+
 struct System {
     list: Publisher,
     term: Term,
@@ -100,6 +131,7 @@ struct System {
     /// The newest revision of each feed that the list has been seen to follow.
     listed_revisions: [usize; 2],
     has_replaced_host: bool,
+    has_late_delivery: bool,
 }
 
 impl System {
@@ -107,22 +139,23 @@ impl System {
     fn start() -> Self {
         let (term, sources) = (Arc::new(Mutex::new((0, Duration::ZERO))), [vec![Some(0)], vec![Some(0)]]);
         let (list, hosts) = (Publisher::with_capacity(100), Vec::new());
-        let mut system = Self { list, term, hosts, sources, listed_revisions: [0; 2], has_replaced_host: false };
+        let mut system = Self {
+            list,
+            term,
+            hosts,
+            sources,
+            listed_revisions: [0; 2],
+            has_replaced_host: false,
+            has_late_delivery: false,
+        };
         for index in 0..HOST_COUNT {
             let (files, publisher_id) = (Publisher::with_capacity(1), index as u64);
-            let watcher = system.start_watcher(index, &files, publisher_id);
+            let watcher = start_watcher(&system.list, &system.term, index, &files, publisher_id);
             system.hosts.push(Host { files, publisher_id, watcher, revisions: [None; 2], has_led: index == 0 });
             (0..FEED_NAMES.len()).for_each(|feed| system.deliver_revision(index, feed, 0));
         }
         system.hosts[0].watcher.poll_directory();
         system
-    }
-
-    fn start_watcher(&self, host_index: usize, files: &Publisher, publisher_id: u64) -> FeedWatcher {
-        let writer = HostWriter { writer: self.list.writer.clone(), term: self.term.clone(), host_index };
-        let (editor, write_versions) = ListEditor::new(Arc::new(writer), Default::default());
-        std::thread::spawn(write_versions);
-        create_watcher(files.get_directory(), files.get_directory(), publisher_id, &editor)
     }
 
     fn get_term(&self) -> (usize, Duration) {
@@ -142,7 +175,7 @@ impl System {
     }
 
     fn get_listed_contents(&self, feed: usize) -> Option<usize> {
-        (0..INVALID_CONTENTS).find(|contents| self.list.is_listed(&format!("{}-{contents}.example/", FEED_NAMES[feed])))
+        (0..=NEW_CONTENTS).find(|contents| self.list.is_listed(&format!("{}-{contents}.example/", FEED_NAMES[feed])))
     }
 
     /// Polls, and checks the promise.
@@ -179,8 +212,12 @@ impl System {
             }
             Operation::Deliver(index, feed) => self.deliver_revision(index, feed, usize::MAX),
             Operation::DeliverLate(index, feed, revision) if !self.hosts[index].has_led => {
+                self.has_late_delivery = true;
                 self.deliver_revision(index, feed, revision)
             }
+            // Without the last importer, an old copy that arrives late equals a delivery.
+            Operation::Wait if self.has_replaced_host && self.has_late_delivery => {}
+            Operation::Wait => self.wait_for_claims(),
             Operation::Poll(index) => self.poll_host(index),
             Operation::Elect(index) => {
                 *self.term.lock().unwrap() = (index, advance_file_clock());
@@ -188,7 +225,8 @@ impl System {
             }
             Operation::Restart(index) => {
                 let host = &self.hosts[index];
-                self.hosts[index].watcher = self.start_watcher(index, &host.files, host.publisher_id);
+                self.hosts[index].watcher =
+                    start_watcher(&self.list, &self.term, index, &host.files, host.publisher_id);
                 if index == leader_index {
                     self.apply_operation(Operation::Elect(index));
                 }
@@ -197,6 +235,8 @@ impl System {
                 (0..FEED_NAMES.len()).for_each(|feed| self.deliver_revision(index, feed, revision));
                 self.hosts[index].publisher_id += HOST_COUNT as u64;
                 (self.hosts[index].has_led, self.has_replaced_host) = (false, true);
+                // The new host's copies have new times.
+                self.has_late_delivery |= self.sources.iter().any(|source| revision < source.len() - 1);
                 self.apply_operation(Operation::Restart(index));
             }
             Operation::ChangeMode(index, feed) => {
@@ -211,6 +251,12 @@ impl System {
             }
             Operation::Remove(_) | Operation::DeliverLate(..) => {}
         }
+    }
+
+    fn wait_for_claims(&mut self) {
+        self.settle_leadership();
+        self.list.shift_clocks(Duration::from_hours(2));
+        self.settle_leadership();
     }
 
     /// Polls every host until the leadership stays, which each feed delays by at most two rounds.
@@ -238,6 +284,67 @@ fn check_operations(operations: &[Operation], successor_index: usize) {
         system.settle_leadership();
         assert!(system.get_listed_contents(0) == Some(contents) || (contents == 1 && system.has_replaced_host));
     }
+    // So do new contents, although the importer's host is lost for good before its poll.
+    let importer_index = system.get_term().0;
+    system.apply_operation(Operation::Revise(0, NEW_CONTENTS, [true; HOST_COUNT]));
+    *system.term.lock().unwrap() = ((importer_index + 1) % HOST_COUNT, advance_file_clock());
+    let successor = &system.hosts[system.get_term().0].watcher;
+    for delay in [Duration::ZERO, Duration::ZERO, Duration::from_hours(2)] {
+        assert_eq!(system.get_listed_contents(0), Some(2), "the importer has had no time to answer");
+        system.list.shift_clocks(delay);
+        successor.poll_directory();
+    }
+    assert_eq!(system.get_listed_contents(0), Some(NEW_CONTENTS));
+}
+
+#[test]
+fn last_importer_rejects_the_claim_for_an_old_copy_however_long_it_stays() {
+    let operations = [
+        Operation::Revise(0, 1, [false; HOST_COUNT]),
+        Operation::Revise(0, 0, [true, false, false]),
+        Operation::Poll(0),
+        Operation::Poll(1),
+        Operation::DeliverLate(1, 0, 1),
+        Operation::Elect(1),
+        Operation::Wait,
+        Operation::Elect(1),
+        Operation::Wait,
+    ];
+    check_operations(&operations, 2);
+}
+
+#[test]
+fn last_importer_takes_over_again_once_the_cause_of_a_refusal_has_ended() {
+    for is_frozen in [true, false] {
+        let system = System::start();
+        let hosts = format_hosts("first", 0..if is_frozen { 10 } else { 100 });
+        system.list.editor.set_frozen(EditContext::default(), is_frozen).unwrap();
+        system.hosts.iter().for_each(|host| host.files.write_file("first", &hosts));
+        system.hosts[0].watcher.poll_directory();
+        *system.term.lock().unwrap() = (1, advance_file_clock());
+        system.list.editor.set_frozen(EditContext::default(), false).unwrap();
+        if !is_frozen {
+            let version = system.list.get_version();
+            let table = Table::build(Geometry::new(200).unwrap(), version.table.seed(), version.table.iter_records());
+            system.list.set_version(Version { table: table.unwrap(), ..version });
+        }
+        (0..3 * HOST_COUNT).for_each(|step| system.hosts[step % HOST_COUNT].watcher.poll_directory());
+        system.list.expect_list(hosts + "second-0.example\n");
+    }
+}
+
+#[test]
+fn standby_that_has_missed_the_last_delivery_accepts_neither_its_file_nor_the_absence_of_one() {
+    let mut system = System::start();
+    system.apply_operation(Operation::Revise(0, 1, [true, false, true]));
+    system.poll_host(0);
+    fs::remove_file(system.hosts[1].files.get_directory().join("second")).unwrap();
+    for name in FEED_NAMES {
+        let failure = system.hosts[1].watcher.accept_feed(name, EditContext::default()).unwrap_err();
+        assert!(failure.to_string().contains("at the leader"), "{failure}");
+    }
+    system.hosts[2].watcher.accept_feed("first", EditContext::default()).unwrap();
+    system.list.expect_list("first-1.example\nsecond-0.example\n");
 }
 
 #[test]
@@ -270,6 +377,11 @@ proptest! {
 
     #[test]
     fn list_never_returns_to_an_older_revision(operations in vec(generate_operation(), 1..50), successor_index in 0..HOST_COUNT) {
+        check_operations(&operations, successor_index);
+    }
+
+    #[test]
+    fn no_timeout_returns_the_list_to_an_older_revision(operations in vec(generate_timed_operation(), 1..50), successor_index in 0..HOST_COUNT) {
         check_operations(&operations, successor_index);
     }
 }

@@ -325,3 +325,80 @@ fn long_detail_is_stored_once_and_survives_while_its_entry_is_unlisted() {
     publisher.editor.edit_list(EditContext::default(), disallow).unwrap();
     publisher.expect_list(format_line("x"));
 }
+
+#[test]
+fn small_falls_are_held_once_they_add_up_to_half_within_a_day() {
+    for (settings, interval_hours, expected) in
+        [("", 0, "shrunk"), ("", 7, "shrunk"), ("", 9, "ok"), (ROLLING_SETTINGS, 1, "ok")]
+    {
+        let mut publisher = Publisher::new();
+        publisher.write_file("feeds.toml", settings);
+        for first_index in [0, 190, 340, 460] {
+            assert_eq!(publisher.update_feed("feed", format_hosts("a", first_index..1000)), "ok");
+            publisher.advance_clock(Duration::from_hours(interval_hours));
+        }
+        publisher.fail_over();
+        assert_eq!(publisher.update_feed("feed", format_hosts("a", 560..1000)), expected, "{interval_hours} h");
+        if expected == "shrunk" {
+            assert!(publisher.get_fault("feed").contains("440 entries after 1000"), "{}", publisher.get_fault("feed"));
+            publisher.advance_clock(Duration::from_hours(100));
+            assert_eq!(publisher.update_feed("feed", format_hosts("a", 560..1001)), "shrunk");
+            publisher.expect_list(format_hosts("a", 460..1001));
+            assert_eq!(publisher.accept_feed("feed").removed, 100);
+        }
+        assert_eq!(publisher.update_feed("feed", format_hosts("a", 580..1001)), "ok");
+        publisher.expect_list(format_hosts("a", 580..1001));
+    }
+}
+
+#[test]
+fn rolling_window_that_falls_without_its_last_entry_removes_entries_only_after_the_delay() {
+    let publisher = Publisher::new();
+    publisher.write_file("feeds.toml", ROLLING_SETTINGS);
+    publisher.update_feed("feed", format_hosts("a", 100..1100));
+    assert_eq!(publisher.update_feed("feed", format_hosts("a", 0..200)), "incomplete");
+    publisher.expect_list(format_hosts("a", 0..1100));
+    assert_eq!(publisher.update_feed("feed", format_hosts("a", 0..900)), "ok");
+    publisher.update_feed("feed", format_hosts("a", 0..300));
+    publisher.advance_clock(Duration::from_hours(1));
+    assert_eq!(publisher.get_fault("feed"), "ok");
+    publisher.expect_list(format_hosts("a", 0..300));
+}
+
+/// Returns a bundle with 50 lasting indicators, and 5 that are valid from `start` until `end`, in hours from now.
+fn format_timed_bundle(start: u64, end: u64) -> String {
+    let format_time = |hours| humantime::format_rfc3339(SystemTime::now() + Duration::from_hours(hours)).to_string();
+    let format_indicator = |index| {
+        let (valid_from, valid_until) =
+            if index < 50 { (None, None) } else { (Some(format_time(start)), Some(format_time(end))) };
+        let pattern = format!("[domain-name:value = 'a-{index}.example']");
+        serde_json::json!({"type": "indicator", "pattern": pattern, "valid_from": valid_from, "valid_until": valid_until})
+    };
+    format!(r#"{{"objects":{}}}"#, Value::from_iter((0..55).map(format_indicator)))
+}
+
+#[test]
+fn successor_starts_and_ends_the_indicators_of_the_file_that_was_imported_last() {
+    let mut publisher = Publisher::new();
+    publisher.update_feed("feed", format_timed_bundle(1, 3));
+    for count in [55, 50] {
+        publisher.shift_wall_clock(2 * 3600);
+        publisher.fail_over();
+        assert_eq!(publisher.get_fault("feed"), "ok");
+        publisher.expect_list(format_hosts("a", 0..count));
+    }
+}
+
+#[test]
+fn import_by_a_clock_that_was_ahead_is_repeated_after_its_correction() {
+    let publisher = Publisher::new();
+    publisher.update_feed("plain", format_hosts("b", 0..100));
+    publisher.shift_wall_clock(86_400);
+    publisher.write_file("feed", format_timed_bundle(1, 30));
+    assert_eq!(publisher.update_feed("plain", format_hosts("b", 0..90)), "incomplete");
+    publisher.shift_wall_clock(-86_400);
+    publisher.watcher.poll_directory();
+    publisher.expect_list(format_hosts("a", 0..50) + &format_hosts("b", 0..100));
+    publisher.advance_clock(Duration::from_mins(61));
+    publisher.expect_list(format_hosts("a", 0..55) + &format_hosts("b", 0..90));
+}

@@ -24,11 +24,10 @@ use super::publisher_socket::serve_requests;
 use super::{ManagedNode, NodeArguments, NodeProcess};
 use crate::import::{DEBOUNCE_INTERVAL, load_popular_sites};
 
-const FILE_TIMING: FileTiming = FileTiming {
-    debounce_interval: DEBOUNCE_INTERVAL,
-    metadata_timeout: Duration::from_secs(10),
-    read_timeout: Duration::from_mins(2),
-};
+const METADATA_TIMEOUT: Duration = Duration::from_secs(10);
+const READ_TIMEOUT: Duration = Duration::from_mins(2);
+/// The last importer of a feed has one poll interval to see a claim, and one to take over.
+const CLAIM_TIMEOUT_POLL_COUNT: u32 = 2;
 
 /// Runs each job under a lock of `directory`, which several publishers may share.
 struct FilterExecutor {
@@ -101,10 +100,17 @@ pub fn run_publisher(arguments: NodeArguments) -> Result<()> {
     let data_directory = &process.loaded.file.data_directory;
     // A standby's data directory may be a copy of the leader's.
     let publisher_id = load_publisher_id(data_directory) ^ u64::from(process.loaded.config.node.index);
-    let directory = FeedDirectory::new(section.feed_directory, options, data_directory, publisher_id, FILE_TIMING);
+    let poll_interval = Duration::from_millis(generation.publish_interval_ms.into());
+    let timing = FileTiming {
+        debounce_interval: DEBOUNCE_INTERVAL,
+        metadata_timeout: METADATA_TIMEOUT,
+        read_timeout: READ_TIMEOUT,
+        claim_timeout: poll_interval * CLAIM_TIMEOUT_POLL_COUNT,
+    };
+    let directory = FeedDirectory::new(section.feed_directory, options, data_directory, publisher_id, timing);
     // It also runs without a directory, to report the feeds of another publisher as missing.
     let watcher = Arc::new(FeedWatcher::new(directory, editor.clone()));
-    spawn_watcher_threads(&watcher, Duration::from_millis(generation.publish_interval_ms.into()))?;
+    spawn_watcher_threads(&watcher, poll_interval)?;
     let handler = RequestHandler { submitter, editor, watcher: Arc::clone(&watcher), has_feed_directory };
     serve_requests(&section.api_socket, handler, publisher.trust().clone())?;
     process.run(publisher, between_steps, move |status| RoleReport::Publisher { status, sources: watcher.get_report() })
