@@ -115,17 +115,30 @@ impl Cancellations {
 
     /// Returns the entries that only earlier versions of indicators list.
     fn list_superseded_hashes(&self) -> HashSet<&Hash> {
-        let mut highest_ranks = HashMap::new();
-        for version in &self.versions {
-            let rank = highest_ranks.entry(&version.id).or_insert(version.rank);
-            *rank = version.rank.max(*rank);
-        }
-        let (current, earlier): (Vec<_>, Vec<_>) =
-            self.versions.iter().partition(|version| version.rank == highest_ranks[&version.id]);
+        let (current, earlier) = partition_versions(&self.versions);
         let mut hashes: HashSet<_> = earlier.into_iter().flat_map(|version| &version.hashes).collect();
         for hash in current.into_iter().flat_map(|version| &version.hashes) {
             hashes.remove(hash);
         }
         hashes
     }
+}
+
+/// Returns the highest versions of each indicator, and the others.
+fn partition_versions(versions: &[IndicatorVersion]) -> (Vec<&IndicatorVersion>, Vec<&IndicatorVersion>) {
+    let mut highest_ranks = HashMap::new();
+    for version in versions {
+        let rank = highest_ranks.entry(&version.id).or_insert(version.rank);
+        *rank = version.rank.max(*rank);
+    }
+    versions.iter().partition(|version| version.rank == highest_ranks[&version.id])
+}
+
+/// Returns how often the earlier versions of indicators list each entry.
+pub(crate) fn count_superseded_listings(versions: &[IndicatorVersion]) -> HashMap<&Hash, usize> {
+    let mut counts = HashMap::new();
+    for hash in partition_versions(versions).1.into_iter().flat_map(|version| &version.hashes) {
+        *counts.entry(hash).or_default() += 1;
+    }
+    counts
 }

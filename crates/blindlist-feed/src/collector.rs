@@ -8,7 +8,7 @@ use std::time::SystemTime;
 use rayon::prelude::*;
 
 use crate::background_task::BackgroundTask;
-use crate::cancellations::Cancellations;
+use crate::cancellations::{Cancellations, IndicatorVersion, count_superseded_listings};
 use crate::entry::Position;
 use crate::entry_buffer::{Counts, EntryBuffer, MAX_ERROR_TEXT_LINKS, RowHashes};
 use crate::entry_set::EntrySet;
@@ -30,6 +30,9 @@ const MIN_PLAIN_TEXT_ENTRIES: u64 = 2;
 /// Error text may be a sentence and links to the feed's own site, so a short list below a title needs this many sites.
 const MIN_TITLED_LIST_SITES: usize = 3;
 
+/// A list with more entries for each heading has a few stray words, and is no report.
+const MAX_REPORT_SECTION_ENTRIES: u64 = 100;
+
 /// The state of an import across its files.
 pub(crate) struct Collector<'a> {
     pub options: &'a ImportOptions,
@@ -43,6 +46,10 @@ pub(crate) struct Collector<'a> {
     next_change_time: Option<SystemTime>,
     expired_hashes: Vec<[u8; 32]>,
     skipped: Vec<SkippedEntry>,
+    warnings: Vec<SkippedEntry>,
+    warning_count: u64,
+    /// The STIX indicators of all files, without the entries that their own file has cancelled.
+    versions: Vec<IndicatorVersion>,
     pub files: Vec<FileSummary>,
 }
 
@@ -58,6 +65,9 @@ impl<'a> Collector<'a> {
             next_change_time: None,
             expired_hashes: Vec::new(),
             skipped: Vec::new(),
+            warnings: Vec::new(),
+            warning_count: 0,
+            versions: Vec::new(),
             files: Vec::new(),
         }
     }
@@ -97,6 +107,7 @@ impl<'a> Collector<'a> {
             first_unreadable: None,
             first_sites: BTreeSet::new(),
             has_title: false,
+            headings: Vec::new(),
         }
     }
 
@@ -108,6 +119,12 @@ impl<'a> Collector<'a> {
             self.entries.remove_duplicates(max_records)
         };
         result.map_err(|reason| ImportError { file: None, reason })?;
+        if self.files.len() > 1 {
+            let counts = count_superseded_listings(&self.versions);
+            let is_withdrawn = |(hash, count): &(&[u8; 32], usize)| *count >= self.entries.get_occurrence_count(hash);
+            let hashes = counts.into_iter().filter(is_withdrawn).map(|(hash, _)| hash).collect();
+            self.entries.cancel_entries(&hashes);
+        }
         let exceptions = select_exceptions(&self.exceptions, &self.entries, &self.important_rules);
         self.retain_exclusive_hashes(&exceptions);
         let (changes, expressions) = self.entries.into_changes();
@@ -120,6 +137,8 @@ impl<'a> Collector<'a> {
             next_change_time: self.next_change_time,
             expired_hashes: self.expired_hashes,
             skipped: self.skipped,
+            warnings: self.warnings,
+            warning_count: self.warning_count,
             skipped_count: self.files.iter().map(|file| file.skipped_count).sum(),
             files: self.files,
         })
@@ -177,6 +196,8 @@ pub(crate) struct FileCollector<'a, 'b, Item> {
     first_sites: BTreeSet<String>,
     /// Whether a plain list starts with an unreadable line.
     pub has_title: bool,
+    /// See [`EntryBuffer::headings`].
+    headings: Vec<(u64, bool)>,
 }
 
 impl<Item: Send + Sync + 'static> FileCollector<'_, '_, Item> {
@@ -215,6 +236,10 @@ impl<Item: Send + Sync + 'static> FileCollector<'_, '_, Item> {
     fn apply_cancellations(&mut self) -> u64 {
         self.cancellations.remove_superseded_withdrawals();
         let removed_counts = self.entries.cancel_entries(&self.cancellations.list_cancelled_hashes());
+        for mut version in self.cancellations.versions.drain(..) {
+            version.hashes.retain(|hash| !removed_counts.contains_key(hash));
+            self.collector.versions.push(version);
+        }
         self.summary.ending.last_entry =
             self.last_entries.iter().copied().rfind(|hash| !removed_counts.contains_key(hash));
         let rows = self.cancellations.withdrawals.iter().filter(|(hash, _)| removed_counts.contains_key(hash));
@@ -259,7 +284,10 @@ impl<Item: Send + Sync + 'static> FileCollector<'_, '_, Item> {
         if self.has_title && is_short && self.first_sites.len() < MIN_TITLED_LIST_SITES {
             return Err(RefusalReason::ErrorText { line, reason });
         }
-        Ok(())
+        let is_report = entry_count < MAX_REPORT_SECTION_ENTRIES * self.headings.len() as u64;
+        let heading =
+            self.headings.iter().find(|(_, is_known)| *is_known).or(self.headings.get(1).filter(|_| is_report));
+        heading.map_or(Ok(()), |&(line, _)| Err(RefusalReason::ReportText { line }))
     }
 
     fn parse_batch(&mut self) -> Result<(), RefusalReason> {
@@ -326,14 +354,20 @@ impl<Item: Send + Sync + 'static> FileCollector<'_, '_, Item> {
         self.first_skipped = self.first_skipped.or(buffer.skipped.first().copied());
         self.first_unreadable = self.first_unreadable.or(buffer.first_unreadable);
 
-        let skipped = buffer.skipped.iter().map(|&(position, reason)| SkippedEntry {
+        self.collector.warning_count += buffer.counts.warnings;
+        self.headings.append(&mut buffer.headings);
+
+        let describe_row = |&(position, reason): &(Position, SkipReason)| SkippedEntry {
             file: self.summary.file.clone(),
             line: position.line,
             element_index: position.element_index,
             reason,
-        });
-        let remaining_count = buffer.options.max_skipped_samples - self.collector.skipped.len();
-        self.collector.skipped.extend(skipped.take(remaining_count));
+        };
+        for (samples, rows) in
+            [(&mut self.collector.skipped, &buffer.skipped), (&mut self.collector.warnings, &buffer.warnings)]
+        {
+            samples.extend(rows.iter().map(describe_row).take(buffer.options.max_skipped_samples - samples.len()));
+        }
         Ok(())
     }
 }

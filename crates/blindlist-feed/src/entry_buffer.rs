@@ -51,6 +51,7 @@ pub(crate) struct Counts {
     pub skipped: u64,
     /// The skipped entries that were not understood.
     pub unreadable: u64,
+    pub warnings: u64,
 }
 
 /// The output of parsing one contiguous part of a file on one thread.
@@ -69,6 +70,10 @@ pub(crate) struct EntryBuffer {
     pub first_sites: Vec<String>,
     /// The first skipped entries: `max_skipped_samples`, and at least one for [`RefusalReason::NoValidEntry`].
     pub skipped: Vec<(Position, SkipReason)>,
+    /// The first `max_skipped_samples` rows that name more than their entries cover.
+    pub warnings: Vec<(Position, SkipReason)>,
+    /// The lines of a plain list that may be headings, with whether each is known to precede no threats.
+    pub headings: Vec<(u64, bool)>,
     pub first_unreadable: Option<(Position, SkipReason)>,
     pub counts: Counts,
     pub cancellations: Cancellations,
@@ -92,6 +97,8 @@ impl EntryBuffer {
             entries: Vec::new(),
             first_sites: Vec::new(),
             skipped: Vec::new(),
+            warnings: Vec::new(),
+            headings: Vec::new(),
             first_unreadable: None,
             counts: Counts::default(),
             cancellations: Cancellations::default(),
@@ -115,6 +122,14 @@ impl EntryBuffer {
         }
         if self.skipped.len() < self.options.max_skipped_samples.max(1) {
             self.skipped.push((self.position, reason));
+        }
+    }
+
+    /// Records that the current row is imported, but names more than its entries cover.
+    pub fn record_warning(&mut self, reason: SkipReason) {
+        self.counts.warnings += 1;
+        if self.warnings.len() < self.options.max_skipped_samples {
+            self.warnings.push((self.position, reason));
         }
     }
 

@@ -126,6 +126,15 @@ pub enum RefusalReason {
         /// Reason of that entry.
         reason: SkipReason,
     },
+    /// A plain list has sections, of which some may hold references or harmless sites.
+    #[error(
+        "file may be a report: line {line} is a heading, and the URLs below it may be no threats; remove each such \
+         section, and start the other headings with `#` or state `format = \"plain\"`"
+    )]
+    ReportText {
+        /// Line of the heading.
+        line: u64,
+    },
     /// The file has only blank lines, comments or a header.
     #[error("file has no entries")]
     Empty,

@@ -10,9 +10,25 @@ use blindlist_url::{CanonicalUrl, CheckTarget, UrlDefect, hash_expression};
 
 use crate::SkipReason;
 
-/// Spellings that keep a URL in a report from becoming a link, and their meanings.
-const DEFANGED_SPELLINGS: [(&str, &str); 7] =
-    [("[.]", "."), ("(.)", "."), ("{.}", "."), ("[dot]", "."), ("[:]", ":"), ("[://]", "://"), ("[/]", "/")];
+/// Spellings that keep a URL in a report from becoming a link, and their meanings, in the order of their replacement.
+const DEFANGED_SPELLINGS: [(&str, &str); 16] = [
+    ("\\[", "["),
+    ("\\]", "]"),
+    ("\\.", "."),
+    ("[.]", "."),
+    ("[.", "."),
+    (".]", "."),
+    ("(.)", "."),
+    ("{.}", "."),
+    ("[dot]", "."),
+    ("[DOT]", "."),
+    ("(dot)", "."),
+    ("(DOT)", "."),
+    ("{dot}", "."),
+    ("[:]", ":"),
+    ("[://]", "://"),
+    ("[/]", "/"),
+];
 
 /// The providers in whose wildcard rules the label is a region or service, which many customers share.
 const REGION_WILDCARD_DOMAINS: [&str; 10] = [
@@ -118,7 +134,7 @@ pub struct Location {
     pub has_host_wildcard: bool,
     /// Whether the text names the paths below a directory, with `*` or as an Adblock pattern without an end.
     pub has_path_wildcard: bool,
-    /// The URL as it is written, if only its path or query looks defanged: brackets are valid there.
+    /// The URL as it is written, if that is valid too: a path may have brackets, and a backslash may start one.
     pub literal_url: Option<CanonicalUrl>,
 }
 
@@ -156,7 +172,7 @@ pub fn parse_location(text: &str) -> Result<Location, SkipReason> {
         text = enclosed.map_or(text, trim_padding);
     }
     let (has_defanged_scheme, result) = (has_prefix(text, "hxxp"), parse_literal_location(text));
-    if !has_defanged_scheme && !contains_any(text, b"[({") {
+    if !has_defanged_scheme && !contains_any(text, b"[]({\\") {
         return result;
     }
     let mut text = DEFANGED_SPELLINGS.iter().fold(text.to_owned(), |text, (from, to)| text.replace(from, to));
@@ -168,6 +184,11 @@ pub fn parse_location(text: &str) -> Result<Location, SkipReason> {
     // `/kit/[.][.]/` must not list the host.
     let get_shape = |url: &CanonicalUrl| (url.path_and_query().matches('/').count(), url.is_directory());
     Ok(match refanged {
+        // A browser ends the host at a backslash, so `a.test\.b.test` is also a page of `a.test`.
+        Ok(location) if location.url.host() != literal.url.host() => Location {
+            literal_url: Some(literal.url).filter(|url| url.host().contains('.') && has_known_suffix(url)),
+            ..location
+        },
         Ok(location) if location.url != literal.url && get_shape(&location.url) == get_shape(&literal.url) => {
             Location { literal_url: Some(literal.url), ..location }
         }
@@ -219,6 +240,11 @@ fn parse_literal_location(text: &str) -> Result<Location, SkipReason> {
         return Err(SkipReason::InvalidUrl);
     }
     Ok(Location { url, has_host_wildcard: false, has_path_wildcard, literal_url: None })
+}
+
+/// Returns whether `host` is `domain` or a subdomain of it.
+pub(crate) fn is_within(host: &str, domain: &str) -> bool {
+    host.strip_suffix(domain).is_some_and(|labels| labels.is_empty() || labels.ends_with('.'))
 }
 
 /// Returns the registrable domain of `url`, or its host if it has none.

@@ -77,6 +77,10 @@ pub struct Import {
     pub skipped: Vec<SkippedEntry>,
     /// Number of skipped entries, including those not in `skipped`.
     pub skipped_count: u64,
+    /// The first imported rows that name more than their entries cover, at most `max_skipped_samples`.
+    pub warnings: Vec<SkippedEntry>,
+    /// Number of such rows, including those not in `warnings`.
+    pub warning_count: u64,
     /// Number of valid entries that another entry with the same hash superseded.
     pub duplicate_count: u64,
     /// One summary per input file, in input order.

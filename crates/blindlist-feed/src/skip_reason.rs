@@ -42,6 +42,15 @@ pub enum SkipReason {
     /// An Adblock rule has `*` within its path or query. The URL with that literal character is imported.
     #[error("only the URL with a literal `*` is listed, and no other URL that the pattern matches")]
     LiteralWildcard,
+    /// An Adblock rule has no end anchor. Its page and directory are imported.
+    #[error("the rule matches any continuation and case of its path, but applies only to that page and directory")]
+    PrefixRule,
+    /// An Adblock rule with a path lacks `$match-case`. Its spelling is imported.
+    #[error("the rule matches its path in any case, but applies only to this spelling")]
+    CaseInsensitiveRule,
+    /// A STIX pattern joins a location and another object with `OR`. The location is imported.
+    #[error("an alternative of the pattern is not a URL, host name or IP address, and is not listed")]
+    UnsupportedAlternative,
     /// An Adblock pattern, narrowed rule or element-hiding rule.
     #[error("Adblock rule does not block every navigation to one host or URL")]
     UnsupportedRule,
@@ -108,10 +117,29 @@ impl SkipReason {
         match self {
             InvalidUrl | InvalidUtf8 | NameWithoutDot | InvalidTime | ErrorResponse | InvalidJson | MissingUrl
             | TooManyFields | InvalidOperation => true,
-            UrlTooLong | LocalName | AddressRange | UnsupportedWildcard | UnsupportedRule | Exception
-            | UnsupportedIndicator | NotAThreat | PublicSuffix | EmptyUrl | AboveHeader | DetailTooLong
-            | WildcardTooDeep | RowFilter | UrlPart | ConflictingRows | PossibleColumns | LiteralWildcard
-            | UnsupportedPattern | OutsideValidity => false,
+            UrlTooLong
+            | LocalName
+            | AddressRange
+            | UnsupportedWildcard
+            | UnsupportedRule
+            | Exception
+            | UnsupportedIndicator
+            | NotAThreat
+            | PublicSuffix
+            | EmptyUrl
+            | AboveHeader
+            | DetailTooLong
+            | WildcardTooDeep
+            | RowFilter
+            | UrlPart
+            | ConflictingRows
+            | PossibleColumns
+            | LiteralWildcard
+            | UnsupportedPattern
+            | OutsideValidity
+            | PrefixRule
+            | CaseInsensitiveRule
+            | UnsupportedAlternative => false,
         }
     }
 }

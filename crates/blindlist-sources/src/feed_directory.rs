@@ -284,6 +284,10 @@ impl FeedDirectory {
         for entry in import.skipped.iter().take(MAX_LOGGED_ENTRIES) {
             tracing::warn!("skipped {}", entry.to_string().escape_debug());
         }
+        if let Some(entry) = import.warnings.first() {
+            let (count, first) = (import.warning_count, entry.to_string());
+            tracing::warn!("{count} lines name more than is listed; the first is {}", first.escape_debug());
+        }
         tracing::info!("parsed {name:?}: {} entries, {} skipped", import.changes.len(), import.skipped_count);
         let summary = &import.files[0];
         let next_change_time = import.next_change_time.and_then(|time| time.duration_since(UNIX_EPOCH).ok());

@@ -130,6 +130,12 @@ pub fn import_with_progress(paths: &[PathBuf], options: &ImportOptions) -> Resul
             humantime::format_rfc3339_seconds(time)
         ));
     }
+    for entry in import.warnings.iter().take(MAX_SHOWN_ENTRIES) {
+        print_progress(format_args!("warning: {}", escape_text(&entry.to_string())));
+    }
+    if let hidden_count @ 1.. = import.warning_count.saturating_sub(MAX_SHOWN_ENTRIES as u64) {
+        print_progress(format_args!("warning: {hidden_count} more lines name more than is listed"));
+    }
     let shown_entries = &import.skipped[..import.skipped.len().min(MAX_SHOWN_ENTRIES)];
     for entry in shown_entries {
         print_progress(format_args!("skipped {}", escape_text(&entry.to_string())));

@@ -6,7 +6,7 @@
 //! and an `@@` rule is also an exception to the wider ones. `$important` yields only to `$important`.
 
 use crate::entry_buffer::EntryBuffer;
-use crate::location::{contains_any, has_prefix, parse_location, parse_url};
+use crate::location::{contains_any, has_prefix, is_within, parse_location, parse_url};
 use crate::{Location, SkipReason};
 
 /// Options that apply a rule to navigations.
@@ -38,6 +38,7 @@ const REQUEST_TYPE_OPTIONS: [&str; 17] = [
 struct RuleOptions {
     is_important: bool,
     is_badfilter: bool,
+    is_case_sensitive: bool,
     /// The sites of `domain=~a|~b`, on which the rule does not apply.
     excluded_domains: Vec<String>,
 }
@@ -98,6 +99,13 @@ pub(super) fn parse_rule(line: &str, buffer: &mut EntryBuffer) -> Result<(), Ski
     {
         return Err(SkipReason::UnsupportedRule);
     }
+    if !url.is_whole_host() && !has_literal_wildcard && !options.is_badfilter {
+        if !url.is_directory() && !pattern.ends_with(['^', '|']) {
+            buffer.record_warning(SkipReason::PrefixRule);
+        } else if !options.is_case_sensitive && url.path_and_query().contains(char::is_alphabetic) {
+            buffer.record_warning(SkipReason::CaseInsensitiveRule);
+        }
+    }
     if !is_exception && !options.is_badfilter {
         let results: Vec<_> =
             locations.iter().map(|location| buffer.add_rule(location, options.is_important)).collect();
@@ -112,11 +120,6 @@ pub(super) fn parse_rule(line: &str, buffer: &mut EntryBuffer) -> Result<(), Ski
         locations.iter().for_each(|location| buffer.cancel_rules(location, options.is_important));
     }
     Err(if has_literal_wildcard { SkipReason::UnsupportedRule } else { SkipReason::Exception })
-}
-
-/// Returns whether `host` is `domain` or a subdomain of it.
-fn is_within(host: &str, domain: &str) -> bool {
-    host.strip_suffix(domain).is_some_and(|labels| labels.is_empty() || labels.ends_with('.'))
 }
 
 /// Parses `~a.example|~b.example`. A site without `~` restricts the rule to requests from that site.
@@ -134,7 +137,8 @@ fn parse_options(text: &str) -> Result<RuleOptions, SkipReason> {
             "badfilter" => options.is_badfilter = true,
             _ if DOCUMENT_OPTIONS.contains(&option) => has_document_type = true,
             _ if REQUEST_TYPE_OPTIONS.contains(&option) => has_other_type = true,
-            _ if option == "match-case" || option.starts_with("reason=") => {}
+            "match-case" => options.is_case_sensitive = true,
+            _ if option.starts_with("reason=") => {}
             _ => {
                 let domains = ["domain=", "from="].iter().find_map(|name| option.strip_prefix(name));
                 options.excluded_domains = parse_excluded_domains(domains.ok_or(SkipReason::UnsupportedRule)?)?;

@@ -11,6 +11,7 @@ use csv::{ByteRecord, ReaderBuilder};
 
 pub(super) use self::header::Header;
 use self::padding::PaddingRemover;
+use super::object::Parent;
 use super::table::{Cell, ColumnLayout, MAX_COLUMN_COUNT, Role, SAMPLE_ROW_COUNT};
 use crate::collector::Collector;
 use crate::entry::Position;
@@ -160,7 +161,7 @@ fn parse_record(
         cells.push((name.into(), "".into()));
     }
     buffer.extra_line_count = count_newlines(record.as_slice());
-    let result = layout.add_row(&cells, false, buffer);
+    let result = layout.add_row(&cells, Parent::NONE, buffer);
     // A short record without a location is prose, and a full one is a row about something else.
     if result == Err(SkipReason::EmptyUrl) && record.len() < names.len() { Err(SkipReason::MissingUrl) } else { result }
 }

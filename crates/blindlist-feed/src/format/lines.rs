@@ -78,7 +78,7 @@ pub(super) fn parse_lines(
 }
 
 fn parse_block(block: &Block, syntax: LineSyntax, parser: &ObjectParser, buffer: &mut EntryBuffer) {
-    let mut preprocessor = block.preprocessor;
+    let (mut preprocessor, mut follows_blank_line) = (block.preprocessor, block.first_line == 1);
     for (line, bytes) in (block.first_line..).zip(block.bytes.split_inclusive(|&byte| byte == b'\n')) {
         buffer.position = Position::at_line(line);
         preprocessor.process_line(bytes);
@@ -90,6 +90,10 @@ fn parse_block(block: &Block, syntax: LineSyntax, parser: &ObjectParser, buffer:
         if result.is_err() && !bytes.ends_with(b"\n") && json::is_truncated_object(bytes) {
             buffer.refuse_import(RefusalReason::Truncated { line });
         }
+        if result.is_err_and(SkipReason::is_unreadable) && matches!(syntax, LineSyntax::PlainText { .. }) {
+            plain_text::record_heading(trim_padding(&String::from_utf8_lossy(bytes)), follows_blank_line, buffer);
+        }
+        follows_blank_line = bytes.trim_ascii_start().is_empty();
         buffer.record_result(result);
     }
 }

@@ -1,7 +1,9 @@
 //! One JSON object, as a line of a JSONL file or as an element of an array.
 
 use std::borrow::Cow;
+use std::collections::BTreeSet;
 use std::fmt;
+use std::sync::Arc;
 
 use serde::de::{self, MapAccess, Visitor};
 use serde::{Deserialize, Deserializer};
@@ -10,6 +12,7 @@ use serde_json::value::{RawValue, Value};
 use super::stix;
 use super::table::{CONTAINER_VALUES, Cell, ColumnLayout, Export, Role, SAMPLE_ROW_COUNT, meets_condition};
 use crate::entry_buffer::EntryBuffer;
+use crate::location::parse_url;
 use crate::{ColumnReport, FeedFormat, FeedSettings, ImportMode, ImportOptions, RefusalReason, SkipReason};
 
 /// Limits the text that each attribute of a MISP object repeats.
@@ -33,6 +36,22 @@ pub(super) struct MispObject {
     pub attributes: Vec<Box<RawValue>>,
 }
 
+#[derive(Default, Deserialize)]
+#[serde(default)]
+struct MispAttribute {
+    #[serde(rename = "type")]
+    kind: String,
+    object_relation: Option<String>,
+    value: String,
+}
+
+impl MispAttribute {
+    fn is_url_or_path(&self) -> bool {
+        let is_url_name = |name: &str| name.split(['-', '_']).any(|word| matches!(word, "url" | "uri" | "path"));
+        self.kind == "link" || is_url_name(&self.kind) || self.object_relation.as_deref().is_some_and(is_url_name)
+    }
+}
+
 /// What an object inherits from the value that contains it.
 #[derive(Clone)]
 pub(super) struct Parent {
@@ -40,11 +59,13 @@ pub(super) struct Parent {
     cells: Vec<Cell<'static>>,
     /// Whether the value is an allow array.
     pub is_exception: bool,
+    /// The hosts of a MISP object's URLs, if all of its attributes are known and each URL has one.
+    pub url_hosts: Option<Arc<BTreeSet<String>>>,
 }
 
 impl Parent {
-    pub const NONE: &Self = &Self { cells: Vec::new(), is_exception: false };
-    pub const ALLOW_ARRAY: &Self = &Self { cells: Vec::new(), is_exception: true };
+    pub const NONE: &Self = &Self { cells: Vec::new(), is_exception: false, url_hosts: None };
+    pub const ALLOW_ARRAY: &Self = &Self { cells: Vec::new(), is_exception: true, url_hosts: None };
 
     pub fn from_misp_object(object: &MispObject) -> Self {
         let shorten_text = |text: &str| text[..text.floor_char_boundary(MAX_OBJECT_VALUE_BYTES)].to_owned().into();
@@ -52,7 +73,10 @@ impl Parent {
             ("object_name".into(), shorten_text(object.name.as_deref().unwrap_or_default())),
             ("object_deleted".into(), shorten_text(&format_value(&object.deleted))),
         ];
-        Self { cells, is_exception: false }
+        let attributes = object.attributes.iter().flat_map(|value| serde_json::from_str::<MispAttribute>(value.get()));
+        let urls = attributes.filter(MispAttribute::is_url_or_path);
+        let url_hosts: Option<_> = urls.map(|url| Some(parse_url(&url.value).ok()?.host().to_owned())).collect();
+        Self { cells, is_exception: false, url_hosts: url_hosts.map(Arc::new) }
     }
 }
 
@@ -180,7 +204,7 @@ impl ObjectParser {
         if buffer.options.mode == ImportMode::Update && is_unknown_object() {
             return Err(SkipReason::InvalidOperation);
         }
-        layout.add_row(&cells, parent.is_exception, buffer)
+        layout.add_row(&cells, parent, buffer)
     }
 }
 

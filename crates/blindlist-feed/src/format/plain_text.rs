@@ -12,6 +12,10 @@ use crate::{FeedFormat, Location, RefusalReason, SettingHint, SkipReason};
 /// The words of the vocabulary that are also ordinary words of a URL.
 const AMBIGUOUS_LABELS: [&str; 2] = ["other", "payload"];
 
+/// The headings of a report's sections that link to other sites, in lowercase.
+const REFERENCE_HEADINGS: [&str; 6] =
+    ["reference", "references", "further reading", "see also", "sources", "read more"];
+
 /// Returns whether `line` is a URL, a name or a hosts-file line.
 pub(super) fn is_entry(line: &str) -> bool {
     is_hosts_line(line) || parse_url(remove_comment(remove_quotes(line).as_deref().unwrap_or(line))).is_ok()
@@ -91,6 +95,20 @@ pub(super) fn parse_line(line: &str, buffer: &mut EntryBuffer) -> Result<(), Ski
         // A section header, or the header of a single column.
         Err(_) if (value.starts_with('[') && value.ends_with(']')) || is_column_name(value) => Ok(()),
         Err(reason) => Err(reason),
+    }
+}
+
+/// Records the unreadable `line` if it may start a section that has no threats, unless the settings state the format.
+pub(super) fn record_heading(line: &str, follows_blank_line: bool, buffer: &mut EntryBuffer) {
+    let text = line.trim_matches(|character: char| !character.is_alphanumeric());
+    let is_known = REFERENCE_HEADINGS.iter().any(|heading| heading.eq_ignore_ascii_case(text))
+        || (follows_blank_line && is_withdrawal(text.trim_end_matches(['s', 'S'])));
+    let is_heading = follows_blank_line
+        && text.starts_with(char::is_alphabetic)
+        && !contains_any(text, b"./")
+        && Verdict::from_value(text) != Some(Verdict::Threat);
+    if (is_known || is_heading) && buffer.options.settings.format.is_none() {
+        buffer.headings.push((buffer.position.line, is_known));
     }
 }
 

@@ -95,7 +95,7 @@ fn add_indicator(indicator: &StixObject, buffer: &mut EntryBuffer) -> Result<(),
     }
     let is_stix_pattern = indicator.pattern_type.as_deref().is_none_or(|name| name == "stix");
     let pattern = indicator.pattern.as_deref().filter(|_| is_stix_pattern).ok_or(SkipReason::UnsupportedPattern)?;
-    let values = pattern::list_values(pattern).ok_or(SkipReason::UnsupportedPattern)?;
+    let (values, has_other_alternative) = pattern::list_values(pattern).ok_or(SkipReason::UnsupportedPattern)?;
     if values.is_empty() {
         return Err(SkipReason::UnsupportedIndicator);
     }
@@ -110,6 +110,9 @@ fn add_indicator(indicator: &StixObject, buffer: &mut EntryBuffer) -> Result<(),
     if has_expired || start.is_some_and(|start| now < start) {
         buffer.may_be_empty = true;
         return Err(SkipReason::OutsideValidity);
+    }
+    if has_other_alternative {
+        buffer.record_warning(SkipReason::UnsupportedAlternative);
     }
     let threat_type = labels().find_map(|label| parse_threat_type(label));
     let description = indicator.name.as_deref().unwrap_or_default();

@@ -154,3 +154,30 @@ fn one_rule_does_not_make_other_text_a_filter_list() {
     let reason = get_refusal("||a.test^\n-d b.test\n-d c.test\n");
     assert!(matches!(reason, RefusalReason::MostlyUnreadable { unreadable_count: 2, total_count: 3, line: 2, .. }));
 }
+
+#[test]
+fn rule_that_matches_more_than_its_entries_is_listed_with_a_warning() {
+    for (rule, expected) in [
+        ("||a.test/media/clip_$document", Some(PrefixRule)),
+        ("||a.test/x*$match-case", Some(PrefixRule)),
+        ("@@||a.test/?id=", Some(PrefixRule)),
+        ("||a.test/raw/k7qzw2xb^$all", Some(CaseInsensitiveRule)),
+        ("||a.test/kit/", Some(CaseInsensitiveRule)),
+        ("||a.test/raw/k7qzw2xb^$match-case", None),
+        ("||a.test/1234^", None),
+        ("||a.test^", None),
+    ] {
+        let import = import_list(format!("||b.test^\n{rule}\n"));
+        let warnings = Vec::from_iter(import.warnings.iter().map(|entry| (entry.line, entry.reason)));
+        assert_eq!(warnings, Vec::from_iter(expected.map(|reason| (2, reason))), "rule={rule}");
+        assert_eq!(import.warning_count, warnings.len() as u64);
+    }
+}
+
+/// Bug 3076: a record is the hash of one spelling, and clients look up no other.
+#[test]
+#[should_panic(expected = "the other spelling is not listed")]
+fn known_issue_3076_rule_lists_its_path_in_any_case() {
+    let import = import_list("||paste.example/raw/k7qzw2xb$all\n");
+    assert!(is_url_listed(&import, "https://paste.example/raw/K7qZw2Xb"), "the other spelling is not listed");
+}

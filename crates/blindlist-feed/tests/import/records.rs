@@ -169,11 +169,12 @@ fn nested_member_withdraws_its_row() {
 #[test]
 fn misp_object_is_recognised_in_each_layout() {
     let attribute = r#""type":"domain","value":"a.test","to_ids":true,"object_relation":"domain""#;
-    for (name, expected_count) in [("url", 0), ("http-request", 0), ("custom", 0), ("domain-ip", 1)] {
-        for feed in [
+    // Only the first layout shows that an object has no URL.
+    for (name, counts) in [("url", [0, 0]), ("http-request", [0, 0]), ("custom", [1, 0]), ("domain-ip", [1, 1])] {
+        for (expected_count, feed) in counts.into_iter().zip([
             format!(r#"{{"Event":{{"Object":[{{"Attribute":[{{{attribute}}}],"name":"{name}"}}]}}}}"#),
             format!(r#"{{"response":{{"Attribute":[{{{attribute},"Object":{{"id":"1","name":"{name}"}}}}]}}}}"#),
-        ] {
+        ]) {
             let options = ImportOptions { allow_empty: true, ..create_options(ImportMode::Replace) };
             let import = import_with_options(&feed, &options).unwrap();
             assert_eq!(
@@ -301,4 +302,29 @@ proptest! {
             prop_assert_eq!(&import_list(&feed).changes, &expected, "feed={}", feed);
         }
     }
+}
+
+#[test]
+fn domain_of_a_misp_object_is_listed_unless_the_object_has_a_url_on_it() {
+    for (kind, relation, value, is_listed) in [
+        ("text", "name", "Sample", true),
+        ("url", "url", "https://store.test/app", true),
+        ("url", "url", "https://www.a.test/kit", false),
+        ("link", "source", "https://a.test/u/1", false),
+        ("text", "resource_path", "/kit", false),
+    ] {
+        let attributes = [("domain", "domain", "a.test"), (kind, relation, value), ("hostname", "c2", "b.test")].map(
+            |(kind, relation, value)| serde_json::json!({"type": kind, "object_relation": relation, "value": value, "to_ids": true}),
+        );
+        let feed = serde_json::json!({"Event": {"Object": [{"name": "android-app", "Attribute": attributes}]}});
+        assert_eq!(is_url_listed(&import_list(feed.to_string()), "https://a.test/"), is_listed, "value={value}");
+    }
+}
+
+#[test]
+fn address_beside_a_host_and_a_path_is_where_that_url_is_hosted() {
+    let import = import_list("#domain,ioc,uri_path,ip\nbeacon.lure.test,Suspected control server,/poll,192.0.2.15\n");
+    assert_expressions(&import, &["beacon.lure.test/poll"]);
+    let message = get_refusal("domain,ioc,ip\nbeacon.lure.test,Suspected control server,192.0.2.15\n").to_string();
+    assert!(message.contains("--url-column domain"), "{message}");
 }

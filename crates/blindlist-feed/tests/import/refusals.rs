@@ -217,3 +217,23 @@ fn extreme_compression_is_refused_after_a_few_megabytes() {
         assert!(matches!(reason, CompressionRatio), "{reason}");
     }
 }
+
+#[test]
+fn report_with_sections_is_refused_unless_they_name_threats_or_the_format_is_stated() {
+    let hosts = "a.test\nb.test\nc.test\nd.test\n";
+    for (text, expected) in [
+        (format!("CAMPAIGN NOTES\n\nDOWNLOADS\n{hosts}\nANALYSIS\nhttps://sandbox.example/1\n"), Some(3)),
+        (format!("{hosts}References:\nhttps://sandbox.example/1\n"), Some(5)),
+        (format!("{hosts}\n== False positives ==\nshop.example\n"), Some(6)),
+        (format!("Sample list\n\n{hosts}"), None),
+        (format!("Phishing\n{hosts}\nMalware\ne.test\n"), None),
+        (format!("{}\nnull\n\nerror\n", hosts.repeat(50)), None),
+    ] {
+        let line = import_with_settings(&text, "").err().map(|error| match error.reason {
+            RefusalReason::ReportText { line } => line,
+            reason => panic!("{reason}"),
+        });
+        assert_eq!(line, expected, "{text:.60}");
+        import_with_settings(&text, "format = 'plain'").unwrap();
+    }
+}

@@ -154,3 +154,42 @@ fn filters_apply_to_indicators() {
         );
     }
 }
+
+#[test]
+fn host_name_is_listed_and_an_alternative_that_is_no_location_has_a_warning() {
+    let pattern = "[hostname:value = 'a.test' OR x-opencti-hostname:value = 'b.test' OR x-site:name = 'c.test']";
+    let import = import_list(serde_json::json!({"objects": [{"type": "indicator", "pattern": pattern}]}).to_string());
+    assert_expressions(&import, &["a.test/", "b.test/"]);
+    assert_eq!(import.warnings[0].reason, SkipReason::UnsupportedAlternative);
+}
+
+#[test]
+fn highest_version_of_an_indicator_in_any_file_applies_unless_another_source_lists_its_entry() {
+    let format_bundle = |versions: &[(u8, u8, &str, bool)]| {
+        let objects = versions.iter().map(|(id, day, host, is_revoked)| {
+            let (pattern, modified) = (format!("[domain-name:value = '{host}']"), format!("2026-03-0{day}T00:00:00Z"));
+            serde_json::json!({"type": "indicator", "id": format!("indicator--{id}"), "pattern": pattern, "modified": modified, "revoked": is_revoked})
+        });
+        serde_json::json!({"objects": Vec::from_iter(objects)}).to_string()
+    };
+    let first = [
+        (1, 1, "revoked.test", false),
+        (2, 1, "typo.test", false),
+        (3, 1, "plain.test", false),
+        (4, 1, "twice.test", false),
+        (5, 1, "twice.test", false),
+    ];
+    let second = [
+        (1, 2, "revoked.test", true),
+        (2, 2, "fixed.test", false),
+        (3, 2, "plain.test", true),
+        (4, 2, "twice.test", true),
+    ];
+    let mut files = [format_bundle(&first), format_bundle(&first), format_bundle(&second), "plain.test\n".into()];
+    for _ in 0..files.len() {
+        files.rotate_left(1);
+        let readers = files.iter().map(|file| ("feed", file.as_bytes()));
+        let import = import_readers(readers, &create_options(ImportMode::Replace), &|_| {}).unwrap();
+        assert_expressions(&import, &["fixed.test/", "plain.test/", "twice.test/"]);
+    }
+}

@@ -164,3 +164,19 @@ fn order_of_rows_spans_the_batches_of_a_large_file() {
         format!("domain,action,note\na.test,unblock,\nb.test,block,\n{other_rows}a.test,block,\nb.test,unblock,\n");
     assert_expressions(&import_with_settings(&feed, "conflict_winner = 'last_row'").unwrap(), &["a.test/", "c.test/"]);
 }
+
+#[test]
+fn each_defanged_dot_lists_the_host_that_it_hides() {
+    for dot in [r"\.", r"[\.]", r"\[.\]", "[.", ".]", "[DOT]", "(dot)", "{dot}"] {
+        for scheme in ["", "https://", "hxxps://"] {
+            let import = import_list(format!("{scheme}login.lure{dot}test\n{scheme}shop{dot}example/a.html\n"));
+            assert_expressions(&import, &["login.lure.test/", "shop.example/a.html"]);
+        }
+    }
+    // A browser opens the second.
+    assert_expressions(
+        &import_list(r"https://lure.test\.bank.example/"),
+        &["lure.test.bank.example/", "lure.test/.bank.example/"],
+    );
+    assert_expressions(&import_list(r"https://a.test/x\..\y"), &["a.test/y"]);
+}

@@ -1,8 +1,15 @@
 //! The STIX patterns that entries can represent: equality with URLs, names and addresses, joined by `OR`.
 
 /// The object paths whose values are listed.
-const LOCATION_PATHS: [&str; 5] =
-    ["url:value", "domain-name:value", "ipv4-addr:value", "ipv6-addr:value", "network-traffic:dst_ref.value"];
+const LOCATION_PATHS: [&str; 7] = [
+    "url:value",
+    "domain-name:value",
+    "hostname:value",
+    "x-opencti-hostname:value",
+    "ipv4-addr:value",
+    "ipv6-addr:value",
+    "network-traffic:dst_ref.value",
+];
 
 /// The object paths that `AND` may add to one location. An entry covers every port.
 const ADDRESS_DETAIL_PATHS: [&str; 2] = ["network-traffic:dst_ref.type", "network-traffic:dst_port"];
@@ -15,7 +22,8 @@ enum Token<'a> {
 }
 
 /// Returns the locations of which each one alone satisfies `pattern`, or `None` if it has any other condition on one.
-pub(super) fn list_values(pattern: &str) -> Option<Vec<String>> {
+/// Also returns whether it compares anything else.
+pub(super) fn list_values(pattern: &str) -> Option<(Vec<String>, bool)> {
     let tokens = split_tokens(pattern)?;
     let is_connective = |token: &Token<'_>| matches!(token, Token::Word("AND" | "OR"));
     let (mut values, mut location_count, mut has_other_path) = (Vec::new(), 0, false);
@@ -37,7 +45,7 @@ pub(super) fn list_values(pattern: &str) -> Option<Vec<String>> {
     }
     let is_conjunction = tokens.contains(&Token::Word("AND"));
     let is_narrower = is_conjunction && (location_count > 1 || has_other_path || tokens.contains(&Token::Word("OR")));
-    (values.is_empty() || !is_narrower).then_some(values)
+    (values.is_empty() || !is_narrower).then_some((values, has_other_path))
 }
 
 /// Omits brackets, parentheses and commas, which do not change the meaning of a pattern with one kind of connective.

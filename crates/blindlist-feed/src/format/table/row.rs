@@ -3,12 +3,14 @@
 mod location;
 
 use std::borrow::Cow;
+use std::collections::BTreeSet;
 
 use super::vocabulary::{IndicatorType, Keyword, Verdict, is_withdrawal, parse_flag, parse_threat_type};
 use super::{CONTAINER_VALUES, Cell, Column, ColumnLayout, Role, meets_condition};
 use crate::cancellations::Ambiguity;
 use crate::entry_buffer::{EntryBuffer, Fields};
 use crate::error::{quote_name, quote_names};
+use crate::format::object::Parent;
 use crate::location::{contains_any, parse_location, trim_padding};
 use crate::settings::SettingHint;
 use crate::{ConflictWinner, FeedFormat, ImportMode, Preset, RefusalReason, SkipReason};
@@ -36,6 +38,8 @@ struct Row<'a> {
     is_other_type: bool,
     /// The role, name and value of the cells that may hold a location or a path.
     candidates: Vec<(Role, &'a str, &'a str)>,
+    /// See [`Parent::url_hosts`].
+    url_hosts: Option<&'a BTreeSet<String>>,
 }
 
 impl<'a> Row<'a> {
@@ -50,10 +54,10 @@ impl<'a> Row<'a> {
 }
 
 impl ColumnLayout {
-    /// With `is_exception`, the row is an element of an allow array.
-    pub fn add_row(&self, cells: &[Cell<'_>], is_exception: bool, buffer: &mut EntryBuffer) -> Result<(), SkipReason> {
+    pub fn add_row(&self, cells: &[Cell<'_>], parent: &Parent, buffer: &mut EntryBuffer) -> Result<(), SkipReason> {
         let result = self.read_row(cells, buffer).and_then(|row| {
-            if !is_exception {
+            let row = Row { url_hosts: parent.url_hosts.as_deref(), ..row };
+            if !parent.is_exception {
                 return self.apply_row(cells, &row, buffer);
             }
             buffer.add_exception(&parse_location(&self.select_location(&row)?)?, false)?;
@@ -79,6 +83,7 @@ impl ColumnLayout {
             undeclared_cell: None,
             is_other_type: false,
             candidates: Vec::new(),
+            url_hosts: None,
         };
         for (index, (name, text)) in cells.iter().enumerate() {
             let column = self.get_column(index, name);

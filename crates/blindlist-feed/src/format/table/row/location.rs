@@ -3,6 +3,7 @@
 use std::borrow::Cow;
 use std::cell::LazyCell;
 use std::cmp::Reverse;
+use std::collections::BTreeSet;
 
 use blindlist_url::CanonicalUrl;
 
@@ -11,7 +12,7 @@ use crate::SkipReason;
 use crate::error::quote_name;
 use crate::format::table::vocabulary::{IndicatorType, Keyword};
 use crate::format::table::{Column, ColumnLayout, Role};
-use crate::location::{contains_any, parse_url};
+use crate::location::{contains_any, is_within, parse_url};
 use crate::settings::SettingHint;
 
 /// The MISP objects whose name and address attributes are parts of a URL.
@@ -21,14 +22,18 @@ const URL_OBJECTS: [&str; 4] = ["url", "http-request", "phishing", "shortened-li
 const DOMAIN_OBJECTS: [&str; 4] = ["domain-ip", "ip-port", "domain-crawled", "whois"];
 
 impl Row<'_> {
-    /// Returns whether the row is a MISP attribute that holds, or may hold, only the host of a URL.
-    fn is_url_part(&self) -> bool {
+    /// Returns whether the row is a MISP attribute whose `value` is, or may be, only the host of a URL.
+    fn is_url_part(&self, value: &str) -> bool {
         let (name, relation) = (self.get_value(Role::ObjectName), self.get_value(Role::ObjectRelation));
         let is_url = || {
             relation.contains("url")
                 || IndicatorType::from_value(self.get_value(Role::Type)) == Some(IndicatorType::Url)
         };
-        (matches!(relation, "host" | "domain") && !DOMAIN_OBJECTS.contains(&name))
+        let has_url = |hosts: &BTreeSet<String>| {
+            let site = parse_url(value).map(|url| url.host().trim_start_matches("www.").to_owned());
+            site.is_ok_and(|site| hosts.iter().any(|host| is_within(host, &site)))
+        };
+        (matches!(relation, "host" | "domain") && !DOMAIN_OBJECTS.contains(&name) && self.url_hosts.is_none_or(has_url))
             || (URL_OBJECTS.contains(&name) && !is_url())
     }
 }
@@ -46,7 +51,7 @@ impl ColumnLayout {
             return Err(SkipReason::EmptyUrl.into());
         } else if role == Role::Indicator && row.is_other_type {
             return Err(SkipReason::UnsupportedIndicator.into());
-        } else if row.is_url_part() {
+        } else if row.is_url_part(value) {
             return Err(SkipReason::UrlPart.into());
         }
         // MISP writes `host|port` and `domain|ip`.
@@ -55,10 +60,10 @@ impl ColumnLayout {
         let url = LazyCell::new(|| parse_url(location));
         for &(other_role, name, other) in locations().filter(|(_, _, other)| *other != value) {
             let Ok(other) = parse_url(other) else { continue };
-            let is_hosting_address =
-                other.has_ip_host() && other_role >= Role::Host && matches!(role, Role::Url | Role::Indicator);
+            let is_url = matches!(role, Role::Url | Role::Indicator) || !row.get_value(Role::Path).is_empty();
+            let is_hosting_address = other.has_ip_host() && other_role >= Role::Host && is_url;
             if !is_hosting_address && url.as_ref().is_ok_and(|url| !is_covered(url, &other)) {
-                return Err(self.describe_different_sites(name));
+                return Err(self.describe_different_sites(row, name));
             }
         }
         let (path, query) = (row.get_value(Role::Path), row.get_value(Role::Query));
@@ -89,10 +94,13 @@ impl ColumnLayout {
         Err(RowError::Ambiguous(cause, SettingHint::new(setting, name, "")))
     }
 
-    fn describe_different_sites(&self, name: &str) -> RowError {
+    fn describe_different_sites(&self, row: &Row<'_>, name: &str) -> RowError {
         // A `link` is often a reference, and a `hostname` the reverse name of an address.
         let is_secondary = |column: &Column| matches!(Keyword::from_name(&column.name).as_str(), "link" | "hostname");
-        let columns = self.columns.iter().filter(|column| column.role.is_location());
+        let has_location = |column: &&Column| {
+            row.candidates.iter().any(|&(_, name, value)| *name == *column.name && parse_url(value).is_ok())
+        };
+        let columns = self.columns.iter().filter(|column| column.role.is_location()).filter(has_location);
         let column = columns.min_by_key(|column| (is_secondary(column), column.role));
         RowError::Ambiguous(
             format!(
@@ -110,7 +118,6 @@ pub(super) fn is_path(text: &str) -> bool {
 
 /// Returns whether `other` is `url`, or its host or a parent domain, apart from a leading `www.`.
 fn is_covered(url: &CanonicalUrl, other: &CanonicalUrl) -> bool {
-    let subdomain = url.host().strip_suffix(other.host().trim_start_matches("www."));
-    subdomain.is_some_and(|subdomain| subdomain.is_empty() || subdomain.ends_with('.'))
+    is_within(url.host(), other.host().trim_start_matches("www."))
         && ["/", url.path_and_query()].contains(&other.path_and_query())
 }
