@@ -86,3 +86,36 @@ fn replacements_are_accepted_or_refused_as_expected() {
         }
     }
 }
+
+/// The files of one publication, in a directory of their own.
+#[derive(Deserialize)]
+struct Publication {
+    files: Vec<String>,
+    listed: Vec<String>,
+    not_listed: Vec<String>,
+    refusal_allowed: bool,
+    #[serde(default)]
+    reported_lines: Vec<u64>,
+}
+
+#[test]
+fn publications_list_the_expected_urls_and_report_the_lines_that_they_cannot() {
+    let directories = Vec::from_iter(get_case_path("reports").read_dir().unwrap().map(|entry| entry.unwrap().path()));
+    assert_eq!(directories.len(), 9);
+    for directory in directories {
+        let case: Publication =
+            serde_json::from_slice(&std::fs::read(directory.join("expected.json")).unwrap()).unwrap();
+        let (name, paths) =
+            (directory.display().to_string(), Vec::from_iter(case.files.iter().map(|file| directory.join(file))));
+        match import_files(&paths, &create_options(ImportMode::Replace), &|_| {}) {
+            Err(error) => assert!(case.refusal_allowed, "{error}"),
+            Ok(import) => {
+                let expectation =
+                    Expectation { listed: case.listed, not_listed: case.not_listed, ..Expectation::default() };
+                assert_expectation(&name, &import, &expectation);
+                let lines = Vec::from_iter(import.skipped.iter().chain(&import.warnings).map(|entry| entry.line));
+                assert!(case.reported_lines.iter().all(|line| lines.contains(line)), "case={name} lines={lines:?}");
+            }
+        }
+    }
+}

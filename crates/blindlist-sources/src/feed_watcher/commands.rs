@@ -110,7 +110,7 @@ impl FeedWatcher {
         if !context.dry_run {
             if self.editor.get_term_start().is_none() {
                 // Only the leader knows the faults of its files.
-                self.take_over()?;
+                self.take_over(&context)?;
             }
             self.publish_changed_files()?;
         }

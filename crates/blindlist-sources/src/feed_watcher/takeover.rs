@@ -11,6 +11,7 @@
 //! has new ones, saves a *claim* for those. The importer takes over to answer it. Without an answer the successor imports
 //! its file after `claim_timeout`.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use blindlist_runtime::lock;
@@ -165,11 +166,12 @@ impl FeedWatcher {
         let name = changed_name.or_else(|| self.list_claimed_feeds(catalog).next().map(String::as_str));
         let Some(name) = name.filter(|_| !catalog.is_frozen) else { return Ok(()) };
         tracing::info!("taking over: {name:?} has changed, and the leader has not imported it");
-        self.take_over()
+        self.take_over(&EditContext::default())
     }
 
-    /// Any write makes a standby the leader.
-    pub(super) fn take_over(&self) -> Result<(), Failure> {
-        self.editor.edit_list(EditContext::default(), |_| Ok((Update::default(), ()))).map(drop)
+    /// Any write makes a standby the leader. This one lapses with the request of `context`.
+    pub(super) fn take_over(&self, context: &EditContext) -> Result<(), Failure> {
+        let context = EditContext { is_current: Arc::clone(&context.is_current), ..EditContext::default() };
+        self.editor.edit_list(context, |_| Ok((Update::default(), ()))).map(drop)
     }
 }

@@ -432,3 +432,15 @@ fn known_issue_3063_copy_of_the_previous_file_with_a_new_time_removes_nothing() 
     }
     publisher.expect_list(format_hosts("a", 0..200));
 }
+
+/// Bug 3061: a host that has been restored from a backup has the same state.
+#[test]
+#[should_panic(expected = "0 extra and 10 missing records")]
+fn known_issue_3061_successor_that_has_never_read_the_last_imported_file_imports_the_next() {
+    let mut publisher = Publisher::new();
+    publisher.update_feed("feed", format_hosts("a", 0..100));
+    publisher.write_file("feed", format_hosts("a", 0..110));
+    publisher.fail_over();
+    (0..3).for_each(|_| publisher.advance_clock(Duration::from_hours(2)));
+    publisher.expect_list(format_hosts("a", 0..110));
+}

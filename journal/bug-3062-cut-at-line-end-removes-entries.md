@@ -1,0 +1,15 @@
+# Bug 3062: a cut at a line end removed entries, and outdated the complete download
+
+**Found by** a review of the stated limits.
+
+**How it showed.** A download that stopped within its last five entries or its trailing `@@` rules applied, and the complete one was then `outdated`. A `rolling_window` lost up to 90% at once.
+
+**Cause.** Such a file equals an edit, and a window was complete at any size.
+
+**Fix.** A file that lacks the end is `incomplete` if its arrival shows an interruption: a response without a marked end, or a time with a fraction after one from a server. It advances no time, so the complete download applies. A window that keeps some entries, falls by over a fifth and lacks its last entry is `incomplete` too.
+
+**Open.** Without those signs, a cut of up to five entries still applies, as does one of up to a fifth in a window or in `publish`. `known_issue_3062_…` is expected to fail. [The design](feed-history.md) has the options.
+
+**Test.** `download_that_lacks_the_time_of_its_server_…` and `rolling_window_that_falls_without_its_last_entry_…`.
+
+**Cost.** Such a fall of a window, or a manual deletion of the last lines of a file from `curl -R`, has a fault and waits for `removal_delay`.

@@ -1,0 +1,13 @@
+# Bug 3076: Adblock rules silently missed URLs
+
+**Found by** an independent test, contracts 5.
+
+**How it showed.** A lowercased path missed the real URL, and `||host/clip_` missed its continuations.
+
+**Cause.** Such a rule matches any case and continuation, and a record is the hash of one text.
+
+**Fix.** Each such line has a warning. Warnings are apart from the skipped lines, which a list of thousands of path rules would otherwise hide.
+
+**Open.** The other spellings are not listed. A path of 20 letters has a million, and a lookup of the lowercase form needs a new kind of record and twice the expressions in every client. `known_issue_3076_…` is expected to fail.
+
+**Test.** `rule_that_matches_more_than_its_entries_is_listed_with_a_warning`.

@@ -1,0 +1,26 @@
+"""PUB13: a file that reaches every host just before the importer's host is lost is imported by the successor.
+
+Control: the importer continues.
+"""
+
+from harness.maintained_cluster import MaintainedCluster
+from harness.records import create_hosts
+from harness.scenario import IS_CONTROL, run_scenario, wait_until
+
+
+def test_scenario() -> tuple[bool, str]:
+    cluster, base, added = MaintainedCluster(has_agent=False), create_hosts("base", 100), create_hosts("added", 10)
+    cluster.deliver_feed("a.txt", base)
+    cluster.start_cluster()
+    cluster.wait_for_count(base, len(base))
+    # The standbys read their files.
+    cluster.wait_for_polls()
+    if not IS_CONTROL:
+        cluster.stop_launched_nodes(cluster.find_leader())
+    cluster.deliver_feed("a.txt", base + added)
+    wait_until(lambda: cluster.count_listed(added) == len(added), 90)
+    listed_count = cluster.count_listed(added)
+    return listed_count != len(added), f"{listed_count} of {len(added)} are listed; faults: {cluster.get_faults()}"
+
+
+run_scenario(test_scenario)
