@@ -96,7 +96,7 @@ impl<'a> Sources<'a> {
     }
 
     pub(crate) fn get_max_records(&self) -> u64 {
-        self.table.geometry().max_records()
+        self.staged.and_then(Applied::previous_table).unwrap_or(self.table).geometry().max_records()
     }
 
     /// Returns the record with which `hash` is listed. An exception is none.
