@@ -6,7 +6,7 @@
 
 **Cause.** Such a rule matches any case and continuation, and a record is the hash of one text.
 
-**Fix.** Each such line has a warning. Warnings are apart from the skipped lines, which a list of thousands of path rules would otherwise hide.
+**Fix.** Each such line has a warning. Warnings are apart from the skipped lines, which a list of thousands of path rules would otherwise hide. A rule with `$denyallow` was skipped, and is now listed unless that option names its own site.
 
 **Open.** The other spellings are not listed. A path of 20 letters has a million, and a lookup of the lowercase form needs a new kind of record and twice the expressions in every client. `known_issue_3076_…` is expected to fail.
 

@@ -39,7 +39,7 @@ struct RuleOptions {
     is_important: bool,
     is_badfilter: bool,
     is_case_sensitive: bool,
-    /// The sites of `domain=~a|~b`, on which the rule does not apply.
+    /// The sites of `domain=~a|~b` and `denyallow=a|b`, on which the rule does not apply.
     excluded_domains: Vec<String>,
 }
 
@@ -122,9 +122,10 @@ pub(super) fn parse_rule(line: &str, buffer: &mut EntryBuffer) -> Result<(), Ski
     Err(if has_literal_wildcard { SkipReason::UnsupportedRule } else { SkipReason::Exception })
 }
 
-/// Parses `~a.example|~b.example`. A site without `~` restricts the rule to requests from that site.
-fn parse_excluded_domains(text: &str) -> Result<Vec<String>, SkipReason> {
-    let parse_domain = |text: &str| Some(parse_url(text.strip_prefix('~')?).ok()?.host().to_owned());
+/// Parses sites that are joined by `|`. One without `prefix`, which is `~` in `domain=`, restricts the rule to requests
+/// from that site.
+fn parse_excluded_domains(text: &str, prefix: &str) -> Result<Vec<String>, SkipReason> {
+    let parse_domain = |text: &str| Some(parse_url(text.strip_prefix(prefix)?).ok()?.host().to_owned());
     text.split('|').map(parse_domain).collect::<Option<_>>().ok_or(SkipReason::UnsupportedRule)
 }
 
@@ -139,9 +140,14 @@ fn parse_options(text: &str) -> Result<RuleOptions, SkipReason> {
             _ if REQUEST_TYPE_OPTIONS.contains(&option) => has_other_type = true,
             "match-case" => options.is_case_sensitive = true,
             _ if option.starts_with("reason=") => {}
+            _ if let Some(domains) = option.strip_prefix("denyallow=") => {
+                options.excluded_domains.extend(parse_excluded_domains(domains, "")?);
+            }
             _ => {
                 let domains = ["domain=", "from="].iter().find_map(|name| option.strip_prefix(name));
-                options.excluded_domains = parse_excluded_domains(domains.ok_or(SkipReason::UnsupportedRule)?)?;
+                options
+                    .excluded_domains
+                    .extend(parse_excluded_domains(domains.ok_or(SkipReason::UnsupportedRule)?, "~")?);
             }
         }
     }

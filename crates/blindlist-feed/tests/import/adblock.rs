@@ -80,6 +80,7 @@ fn rule_narrower_than_its_entry_is_skipped() {
         "||a.test^$all,domain=~a.test",
         "||a.test^$all,domain=~www.a.test",
         "||a.test^$all,domain=~b.test|c.test",
+        "||a.test^$denyallow=www.a.test,domain=~b.test",
         "||a.test:8080^",
         "||a.test.$all",
         "||a.test^*/login",
