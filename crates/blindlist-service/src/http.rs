@@ -3,7 +3,7 @@
 use std::io;
 use std::net::SocketAddr;
 use std::os::fd::{AsFd, OwnedFd};
-use std::sync::{Arc, Mutex};
+use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Router;
@@ -12,12 +12,11 @@ use axum::extract::{ConnectInfo, Request};
 use axum::middleware::{self, Next};
 use axum::response::Response;
 use axum::serve::{IncomingStream, Listener};
-use blindlist_runtime::lock;
 use rustix::net::{getpeername, getsockname};
 use tokio::net::TcpListener;
 
 use super::connections::{Connection, ConnectionTable, RETRY_INTERVAL};
-use super::long_query::{ByteStream, LongQuery, LongQueryStream};
+use super::long_query::{ByteStream, LongQueries, LongQueryStream};
 use super::tls::TlsAcceptor;
 
 /// Each has two descriptors: axum's, and a duplicate by which it is evicted.
@@ -25,7 +24,7 @@ const MAX_CONNECTIONS: usize = 64;
 
 /// Serves `router` until the process exits. A new connection can evict one that has been idle for `min_idle_time`.
 ///
-/// A request line above 64 KiB is accepted up to `max_line_size` bytes, and its request has a [`LongQuery`].
+/// A request line above 64 KiB is accepted up to `max_line_size` bytes, and its request has a [`LongQuery`](super::LongQuery).
 pub async fn serve_http(
     listener: TcpListener,
     tls: Option<TlsAcceptor>,
@@ -42,7 +41,7 @@ pub async fn serve_http(
 }
 
 async fn track_request(ConnectInfo(handle): ConnectInfo<HttpConnection>, mut request: Request, next: Next) -> Response {
-    if let Some(query) = lock(&handle.1).take() {
+    if let Some(query) = request.uri().query().and_then(|token| handle.1.take_query(token)) {
         request.extensions_mut().insert(query);
     }
     let _guard = handle.0.begin_request();
@@ -51,7 +50,7 @@ async fn track_request(ConnectInfo(handle): ConnectInfo<HttpConnection>, mut req
 
 /// Takes the role of the peer's address, which axum passes to each request and drops with the connection.
 #[derive(Clone)]
-pub struct HttpConnection(Arc<Connection<OwnedFd>>, Arc<Mutex<Option<LongQuery>>>);
+pub struct HttpConnection(Arc<Connection<OwnedFd>>, Arc<LongQueries>);
 
 impl HttpConnection {
     /// Returns the local address and the peer's, unless the connection has been reset.
@@ -98,10 +97,10 @@ impl Listener for BoundedListener {
                 Some(tls) => Box::new(tls.accept_stream(stream)),
                 None => Box::new(stream),
             };
-            let query = Arc::default();
+            let queries = Arc::default();
             return (
-                LongQueryStream::new(stream, self.max_line_size, Arc::clone(&query)),
-                HttpConnection(connection, query),
+                LongQueryStream::new(stream, self.max_line_size, Arc::clone(&queries)),
+                HttpConnection(connection, queries),
             );
         }
     }

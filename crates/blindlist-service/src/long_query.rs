@@ -1,12 +1,13 @@
 //! Queries that are longer than `http::Uri` can hold. hyper answers those with status 414, and has no setting for it.
 
+use std::collections::VecDeque;
 use std::io;
 use std::pin::Pin;
 use std::sync::{Arc, Mutex};
 use std::task::{Context, Poll, ready};
 
 use axum::body::Bytes;
-use blindlist_runtime::lock;
+use blindlist_runtime::{OsRandom, Random, lock};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
 /// A TCP stream, or the plaintext of a TLS stream.
@@ -18,16 +19,45 @@ impl<T: AsyncRead + AsyncWrite + Send + Unpin> ByteStream for T {}
 const MAX_PLAIN_LINE_SIZE: usize = u16::MAX as usize;
 const METHOD_PREFIX: &[u8] = b"GET ";
 
-/// The extension of a GET request whose query was too long for its URI, which therefore has none.
+/// hyper reads at most one request ahead of the one that it has parsed.
+const MAX_QUERY_COUNT: usize = 2;
+
+/// The extension of a GET request whose query was too long for its URI, which has a random token instead.
 #[derive(Clone)]
 pub struct LongQuery(pub Bytes);
+
+/// The removed queries of one connection. Each belongs to the request whose URI has its token.
+#[derive(Default)]
+pub(crate) struct LongQueries(Mutex<VecDeque<(String, LongQuery)>>);
+
+impl LongQueries {
+    pub fn take_query(&self, token: &str) -> Option<LongQuery> {
+        let mut queries = lock(&self.0);
+        let index = queries.iter().position(|(candidate, _)| candidate == token)?;
+        queries.remove(index).map(|(_, query)| query)
+    }
+
+    /// Replaces the query in the first line of `input` by a token, if that line is too long.
+    fn replace_query(&self, input: &mut Vec<u8>) -> Option<()> {
+        let line_size = input.iter().position(|&byte| byte == b'\n').filter(|&size| size > MAX_PLAIN_LINE_SIZE)?;
+        let end = input[..line_size].iter().rposition(|&byte| byte == b' ')?;
+        let start = input[..end].iter().position(|&byte| byte == b'?')? + 1;
+        let token = OsRandom.next_u64().to_string();
+        let query = LongQuery(input.splice(start..end, token.bytes()).collect());
+        let mut queries = lock(&self.0);
+        if queries.len() == MAX_QUERY_COUNT {
+            queries.pop_front();
+        }
+        queries.push_back((token, query));
+        Some(())
+    }
+}
 
 /// Removes a long query from the line of each request that follows the previous response.
 pub(crate) struct LongQueryStream {
     stream: Box<dyn ByteStream>,
     max_line_size: usize,
-    /// Takes the query of the current request.
-    query: Arc<Mutex<Option<LongQuery>>>,
+    queries: Arc<LongQueries>,
     is_request_start: bool,
     /// The start of a request, until its line is complete.
     line: Vec<u8>,
@@ -36,8 +66,8 @@ pub(crate) struct LongQueryStream {
 }
 
 impl LongQueryStream {
-    pub fn new(stream: Box<dyn ByteStream>, max_line_size: usize, query: Arc<Mutex<Option<LongQuery>>>) -> Self {
-        Self { stream, max_line_size, query, is_request_start: true, line: Vec::new(), output: Bytes::new() }
+    pub fn new(stream: Box<dyn ByteStream>, max_line_size: usize, queries: Arc<LongQueries>) -> Self {
+        Self { stream, max_line_size, queries, is_request_start: true, line: Vec::new(), output: Bytes::new() }
     }
 
     /// Reads until the line is complete, too long or not that of a GET request, and moves the input to `output`.
@@ -52,20 +82,13 @@ impl LongQueryStream {
             if self.line.len() > self.max_line_size || !is_get {
                 break;
             } else if is_complete {
-                *lock(&self.query) = remove_long_query(&mut self.line);
+                self.queries.replace_query(&mut self.line);
                 break;
             }
         }
         (self.output, self.is_request_start) = (std::mem::take(&mut self.line).into(), false);
         Poll::Ready(Ok(()))
     }
-}
-
-fn remove_long_query(input: &mut Vec<u8>) -> Option<LongQuery> {
-    let line_size = input.iter().position(|&byte| byte == b'\n').filter(|&size| size > MAX_PLAIN_LINE_SIZE)?;
-    let end = input[..line_size].iter().rposition(|&byte| byte == b' ')?;
-    let start = input[..end].iter().position(|&byte| byte == b'?')?;
-    Some(LongQuery(input.drain(start..end).skip(1).collect()))
 }
 
 impl AsyncRead for LongQueryStream {
