@@ -25,6 +25,8 @@ use super::backlog::{Backlog, Reservation};
 use blindlist_service::{LocalConnection, RequestGuard, serve_local_api};
 
 const MAX_CONNECTIONS: usize = 256;
+/// A line of up to this size is parsed before any limit applies, so that no limit on checks affects a command.
+const MAX_SHORT_LINE_SIZE: usize = 4096;
 /// How long after a change of version its status event can be sent.
 const VERSION_POLL_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -165,8 +167,7 @@ fn read_requests<'a>(
     let mut reader = BufReader::new(&connection.socket);
     let (mut is_subscribed, mut reports_wait) = (false, false);
     for check_id in 0.. {
-        let mut reservation = backlog.reserve_request()?;
-        let Some(line) = read_request(&mut reader, &mut reservation)? else { break };
+        let Some((line, reservation)) = read_request(&mut reader, backlog)? else { break };
         let (guard, start_time) = (connection.begin_request(), read_clock().time);
         reports_wait |= matches!(line, RequestLine::Command(Command::WatchStatus { reports_waits: true }));
         let add_pending = |id, caller, url| {
@@ -212,23 +213,40 @@ fn read_requests<'a>(
     Ok(())
 }
 
-/// Reads one line, and adds its bytes to `reservation` as they arrive. Returns `None` at the end of the stream.
-fn read_request(reader: &mut impl BufRead, reservation: &mut Reservation) -> io::Result<Option<RequestLine>> {
-    let mut input = LineReader { reader, size: 0, is_complete: false };
-    let (mut line, mut buffer) = (Vec::new(), [0; 4096]);
-    loop {
-        let size = input.read(&mut buffer)?;
+/// Reads one line, and reserves its bytes as they arrive. Returns `None` at the end of the stream.
+fn read_request<'a>(
+    reader: &mut impl BufRead,
+    backlog: &'a Backlog,
+) -> io::Result<Option<(RequestLine, Reservation<'a>)>> {
+    let (mut input, mut line) = (LineReader { reader, size: 0, is_complete: false }, Vec::new());
+    let mut read_chunk = |line: &mut Vec<u8>| input.by_ref().take(MAX_SHORT_LINE_SIZE as u64 + 1).read_to_end(line);
+    let mut size = read_chunk(&mut line)?;
+    if size == 0 {
+        return Ok(None);
+    }
+    if size <= MAX_SHORT_LINE_SIZE {
+        return Ok(Some(match RequestLine::parse(&line)? {
+            RequestLine::Accepted(request) => {
+                let mut reservation = backlog.reserve_request()?;
+                match reservation.try_hold_short_request(size) {
+                    true => (RequestLine::Accepted(request), reservation),
+                    false => (RequestLine::Discarded(RequestId { id: request.id }), reservation),
+                }
+            }
+            command => (command, backlog.reserve_command()?),
+        }));
+    }
+    let mut reservation = backlog.reserve_request()?;
+    while reservation.try_grow(size) {
+        size = read_chunk(&mut line)?;
         if size == 0 {
-            return (!line.is_empty()).then(|| Ok(RequestLine::parse(&line)?)).transpose();
-        }
-        line.extend_from_slice(&buffer[..size]);
-        if !reservation.try_grow(size) {
-            // The parser skips the other fields without storing them.
-            let id = serde_json::from_reader(BufReader::new(line.as_slice().chain(input)))?;
-            reservation.release_bytes();
-            return Ok(Some(RequestLine::Discarded(id)));
+            return Ok(Some((RequestLine::parse(&line)?, reservation)));
         }
     }
+    // The parser skips the other fields without storing them.
+    let id = serde_json::from_reader(BufReader::new(line.as_slice().chain(input)))?;
+    reservation.release_bytes();
+    Ok(Some((RequestLine::Discarded(id), reservation)))
 }
 
 /// Ends after the first line of `reader`.
