@@ -18,19 +18,21 @@
 mod components;
 mod coverage;
 mod fragment;
+mod hash;
 mod host;
 mod path;
 mod percent;
+mod readings;
 mod target;
 
 use std::fmt;
 
-use sha2::{Digest, Sha256};
-
 use components::Components;
 pub use coverage::covers_expression;
+pub use hash::hash_expression;
 use host::HostKind;
 use path::{MAX_DIRECTORY_DEPTH, PathLayout};
+use readings::{Readings, SERVER_READING_COUNT};
 pub use target::{CheckTarget, UrlDefect};
 
 /// Maximum input length in bytes. Chromium opens no longer URL, so padding cannot hide a link from a check.
@@ -40,8 +42,10 @@ pub const MAX_URL_BYTES: usize = 2 * 1024 * 1024;
 /// 5 hosts times 6 paths.
 pub const MAX_EXPRESSION_COUNT: usize = MAX_SUFFIX_LABEL_COUNT * (MAX_DIRECTORY_DEPTH + 3);
 
-/// Maximum number of further expressions if decoding restructures the path: 5 hosts times 9 paths of 2 other readings.
-pub const MAX_EXTRA_EXPRESSION_COUNT: usize = MAX_SUFFIX_LABEL_COUNT * (2 * (MAX_DIRECTORY_DEPTH + 1) + 1);
+/// Maximum number of further expressions if decoding restructures the path: 5 hosts times 4 paths as requested, and for
+/// each of 3 servers' readings 5 paths and 6 prefixes of the fragment.
+pub const MAX_EXTRA_EXPRESSION_COUNT: usize = MAX_SUFFIX_LABEL_COUNT * (MAX_DIRECTORY_DEPTH + 1)
+    + SERVER_READING_COUNT * (MAX_SUFFIX_LABEL_COUNT * (MAX_DIRECTORY_DEPTH + 2) + MAX_FRAGMENT_EXPRESSION_COUNT);
 
 /// Maximum number of further expressions of a directory with a fragment: 5 hosts times 6 prefixes of the fragment.
 pub const MAX_FRAGMENT_EXPRESSION_COUNT: usize = MAX_SUFFIX_LABEL_COUNT * (fragment::MAX_SEGMENT_DEPTH + 2);
@@ -74,10 +78,8 @@ pub struct CanonicalUrl {
     /// Offset of the `#`, or the length of `text` if it has no fragment. Only a directory keeps its fragment.
     query_end: usize,
     host_kind: HostKind,
-    /// See [`PathLayout::requested_paths`].
-    requested_paths: Vec<String>,
-    /// See [`PathLayout::requested_directory`].
-    requested_directory: Option<String>,
+    /// See [`PathLayout::readings`].
+    readings: Option<Box<Readings>>,
 }
 
 impl CanonicalUrl {
@@ -103,22 +105,13 @@ impl CanonicalUrl {
         let host_start = text.len();
         let host_kind = host::append_host(&mut text, components.host)?;
         let path_start = text.len();
-        let PathLayout { path_end, requested_paths, requested_directory } =
-            path::append_path_and_query(&mut text, components.path_and_query);
+        let PathLayout { path_end, readings } =
+            path::append_path_and_query(&mut text, components.path_and_query, components.fragment);
         let query_end = text.len();
         if !components.fragment.is_empty() && text[..path_end].ends_with('/') {
             fragment::append_fragment(&mut text, components.fragment);
         }
-        Some(Self {
-            text,
-            host_start,
-            path_start,
-            path_end,
-            query_end,
-            host_kind,
-            requested_paths,
-            requested_directory,
-        })
+        Some(Self { text, host_start, path_start, path_end, query_end, host_kind, readings })
     }
 
     /// Returns the canonical form, with the scheme and without the fragment.
@@ -129,6 +122,11 @@ impl CanonicalUrl {
     /// Returns the length in bytes of the canonical form and the fragment.
     pub fn get_size(&self) -> usize {
         self.text.len()
+    }
+
+    /// Returns the number of bytes of text that this URL holds, with the other readings of its path.
+    pub fn get_memory_size(&self) -> usize {
+        self.text.len() + self.readings.as_ref().map_or(0, |readings| readings.get_size())
     }
 
     /// Returns whether the entry of this URL is a host or a directory, which covers other paths.
@@ -188,6 +186,11 @@ impl CanonicalUrl {
         expressions
     }
 
+    /// Returns the length of [`get_expressions`](Self::get_expressions) without building them.
+    pub fn count_expressions(&self) -> usize {
+        self.get_host_suffixes().len() * self.get_paths_with_fragments().len()
+    }
+
     /// Returns the element at `index` of [`get_expressions`](Self::get_expressions) without building the others.
     pub fn get_expression(&self, index: usize) -> Option<String> {
         let paths = self.get_paths_with_fragments();
@@ -226,8 +229,8 @@ impl CanonicalUrl {
         prefixes.extend([path, self.path_and_query()]);
         prefixes.dedup();
         prefixes.reverse();
-        for path in &self.requested_paths {
-            if !prefixes.contains(&path.as_str()) {
+        for path in self.readings.iter().flat_map(|readings| readings.iter_paths()) {
+            if !prefixes.contains(&path) {
                 // The entry expression stays first.
                 let index = 1 + prefixes[1..].partition_point(|prefix| prefix.len() >= path.len());
                 prefixes.insert(index, path);
@@ -241,9 +244,4 @@ impl fmt::Debug for CanonicalUrl {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         formatter.debug_struct("CanonicalUrl").finish_non_exhaustive()
     }
-}
-
-/// Returns the SHA-256 of `expression`, which is the key of its record.
-pub fn hash_expression(expression: &str) -> [u8; 32] {
-    Sha256::digest(expression).into()
 }

@@ -1,7 +1,8 @@
 //! Canonical form of the path and the query.
 
-use crate::components::{is_slash, split_before};
+use crate::components::{contains_byte, is_slash, split_before};
 use crate::percent;
+use crate::readings::Readings;
 
 /// The number of directories, after `/`, whose entries cover the paths below them.
 pub(crate) const MAX_DIRECTORY_DEPTH: usize = 3;
@@ -10,50 +11,27 @@ pub(crate) const MAX_DIRECTORY_DEPTH: usize = 3;
 pub(crate) struct PathLayout {
     /// The offset in the output at which the path ends.
     pub path_end: usize,
-    /// The canonical forms of the requested path and of its directories, if decoding changed its structure, and the same
-    /// for the path that a server reaches through dot segments after an encoded `?`, also with the query.
-    ///
-    /// The browser requests `/kit/%252e%252e/x` from the directory `/kit/`, but the canonical form is `/x`.
-    pub requested_paths: Vec<String>,
-    /// If decoding changed the path's structure: the deepest of its first directories that precedes the change.
-    pub requested_directory: Option<String>,
+    /// `None` if servers cannot disagree about the path.
+    pub readings: Option<Box<Readings>>,
 }
 
-/// Appends the canonical form of `input`, which is empty or starts with a slash or `?`.
-pub(crate) fn append_path_and_query(output: &mut String, input: &[u8]) -> PathLayout {
+/// Appends the canonical form of `input`, which is empty or starts with a slash or `?`, and is followed by `fragment`.
+pub(crate) fn append_path_and_query(output: &mut String, input: &[u8], fragment: &[u8]) -> PathLayout {
     // A browser resolves dot segments before anything is decoded: it opens `/a%2Fb/../c` and `/a%3F/../c` as `/c`.
     let (path, query) = split_before(input, |byte| byte == b'?');
     let requested_path = resolve_dot_segments(path);
+    let path_start = output.len();
     let DecodedPath { path_end, is_restructured } = append_decoded_path(output, &requested_path);
     let query_start = output.len();
     percent::append_encoded(output, &percent::decode_repeatedly(query));
-    let mut requested_paths = Vec::new();
-    if is_restructured {
-        requested_paths = canonicalize_prefixes(&requested_path);
-        let decoded = percent::decode_repeatedly(&requested_path);
-        let server_path = resolve_dot_segments(&decoded);
-        if decoded.contains(&b'?') && server_path != *decoded {
-            requested_paths.extend(canonicalize_prefixes(&server_path));
-            requested_paths.extend(requested_paths.last().map(|path| [path, &output[query_start..]].concat()));
+    let readings = contains_byte(path, |byte| matches!(byte, b'%' | b';')).then(|| {
+        let mut readings = Box::new(Readings::new(&requested_path, is_restructured));
+        if is_restructured {
+            readings.add_paths(&requested_path, &output[path_start..path_end], &output[query_start..], fragment);
         }
-    }
-    let requested_directory = is_restructured.then(|| find_unchanged_directory(&requested_path));
-    PathLayout { path_end, requested_paths, requested_directory }
-}
-
-/// Returns the canonical form of the deepest of the first directories of `requested_path` whose structure decoding keeps.
-fn find_unchanged_directory(requested_path: &[u8]) -> String {
-    // The canonical path ends at an encoded `?`, but a server also resolves the dot segments after that.
-    let mut server_path = String::new();
-    append_segments(&mut server_path, &resolve_dot_segments(&percent::decode_repeatedly(requested_path)));
-    let is_directory_end = |&end: &usize| requested_path[end - 1] == b'/' && requested_path[end - 2] != b'/';
-    let ends = (2..=requested_path.len()).filter(is_directory_end).take(MAX_DIRECTORY_DEPTH);
-    let directories = ends.map_while(|end| {
-        let mut path = String::new();
-        let is_restructured = append_decoded_path(&mut path, &requested_path[..end]).is_restructured;
-        (!is_restructured && server_path.starts_with(&path)).then_some(path)
+        readings
     });
-    directories.last().unwrap_or_else(|| "/".to_owned())
+    PathLayout { path_end, readings: readings.filter(|readings| readings.differs_from(&output[path_start..path_end])) }
 }
 
 struct DecodedPath {
@@ -86,7 +64,7 @@ fn append_segments(output: &mut String, path: &[u8]) {
 }
 
 /// Returns the paths that list entries for the first directories of `requested_path`, and for the whole of it, store.
-fn canonicalize_prefixes(requested_path: &[u8]) -> Vec<String> {
+pub(crate) fn canonicalize_prefixes(requested_path: &[u8]) -> Vec<String> {
     let canonicalize_prefix = |prefix| {
         let mut path = String::new();
         append_decoded_path(&mut path, prefix);
@@ -106,7 +84,7 @@ fn canonicalize_prefixes(requested_path: &[u8]) -> Vec<String> {
 }
 
 /// Resolves `.` and `..` and replaces backslashes. The result starts with `/`.
-fn resolve_dot_segments(path: &[u8]) -> Vec<u8> {
+pub(crate) fn resolve_dot_segments(path: &[u8]) -> Vec<u8> {
     let mut output = Vec::with_capacity(path.len() + 1);
     let mut ends_in_dot_segment = false;
     for segment in path.split(|&byte| is_slash(byte)).skip(1) {

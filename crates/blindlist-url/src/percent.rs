@@ -21,6 +21,17 @@ pub(crate) fn decode_repeatedly(input: &[u8]) -> Cow<'_, [u8]> {
     Cow::Owned(output)
 }
 
+/// Percent-decodes each escape of `input`, but none that decoding produces.
+pub(crate) fn decode_once(mut input: &[u8]) -> Vec<u8> {
+    let mut output = Vec::with_capacity(input.len());
+    while let Some(&byte) = input.first() {
+        let decoded = input.get(..3).and_then(decode_trailing_escape);
+        output.push(decoded.unwrap_or(byte));
+        input = &input[if decoded.is_some() { 3 } else { 1 }..];
+    }
+    output
+}
+
 fn decode_trailing_escape(bytes: &[u8]) -> Option<u8> {
     let &[.., b'%', high, low] = bytes else { return None };
     u8::try_from(char::from(high).to_digit(16)? << 4 | char::from(low).to_digit(16)?).ok()

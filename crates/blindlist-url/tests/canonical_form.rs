@@ -128,7 +128,7 @@ fn requested_path_adds_expressions_if_decoding_restructures_it() {
     assert_eq!(url.get_expressions().len(), MAX_EXPRESSION_COUNT + 5 * 4);
     let url =
         CanonicalUrl::parse(b"a.b.c.d.e.f/1/2/3/..%2F..%2F..%2F4/5/6/x%3F/..%2F..%2F..%2F..%2F7/8/9/y?q").unwrap();
-    assert_eq!(url.get_expressions().len(), MAX_EXPRESSION_COUNT + MAX_EXTRA_EXPRESSION_COUNT);
+    assert_eq!(url.get_expressions().len(), MAX_EXPRESSION_COUNT + 5 * 9);
 }
 
 #[test]
@@ -215,6 +215,9 @@ proptest! {
             prop_assert_eq!(parse_url(url.as_entry_expression()).get_entry_expression(), url.get_entry_expression());
 
             let expressions = url.get_expressions();
+            prop_assert!(expressions.len() <= MAX_EXPRESSION_COUNT + MAX_EXTRA_EXPRESSION_COUNT + MAX_FRAGMENT_EXPRESSION_COUNT);
+            prop_assert_eq!(url.count_expressions(), expressions.len());
+            prop_assert_eq!(url.hash_expressions(), Vec::from_iter(expressions.iter().map(|text| hash_expression(text))));
             prop_assert_eq!(&expressions[0], &url.get_entry_expression());
             prop_assert_eq!(expressions.iter().collect::<BTreeSet<_>>().len(), expressions.len());
         }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use blindlist_runtime::Time;
 use blindlist_table::ThreatType;
-use blindlist_url::{CanonicalUrl, CheckTarget, UrlDefect, hash_expression};
+use blindlist_url::{CanonicalUrl, CheckTarget, UrlDefect};
 
 use super::caller::needs_detail;
 use super::findings::{Findings, is_cancelled};
@@ -104,7 +104,6 @@ impl Check {
         deadline: Time,
         events: impl EventSink,
     ) -> Self {
-        let expressions = url.iter().flat_map(CanonicalUrl::get_expressions);
         Self {
             id,
             caller,
@@ -113,7 +112,7 @@ impl Check {
             read_matches: None,
             events: Box::new(events),
             defect,
-            hashes: expressions.map(|expression| hash_expression(&expression)).collect(),
+            hashes: url.as_ref().map(CanonicalUrl::hash_expressions).unwrap_or_default(),
             filter_matches: Vec::new(),
             is_filter_pending: false,
             has_reported_wait: false,
@@ -281,7 +280,7 @@ impl Check {
     }
 
     pub fn get_weight(&self) -> usize {
-        1 + self.url.as_ref().map_or(0, |url| url.get_size() / BYTES_PER_WEIGHT)
+        1 + self.url.as_ref().map_or(0, |url| url.get_memory_size() / BYTES_PER_WEIGHT)
     }
 
     pub(super) fn record_answer(&mut self, hash: &Hash, answer: &Answer) {
