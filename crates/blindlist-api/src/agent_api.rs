@@ -245,6 +245,23 @@ impl CheckStream {
         (connection, window)
     }
 
+    /// Waits until `connection` has input. The agent's check timeout grows with its tick, so a read timeout is final only
+    /// if a new `hello` allows no longer one.
+    fn wait_for_event(connection: &mut BufReader<UnixStream>, socket_path: &Path) -> io::Result<()> {
+        loop {
+            let error = match io::BufRead::fill_buf(connection) {
+                Err(error) if error.kind() == io::ErrorKind::Interrupted => continue,
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => error,
+                result => return result.map(drop),
+            };
+            let timeout = Self::open_connection(socket_path).0?.get_ref().read_timeout()?;
+            if timeout <= connection.get_ref().read_timeout()? {
+                return Err(error);
+            }
+            connection.get_ref().set_read_timeout(timeout)?;
+        }
+    }
+
     /// Replaces a connection that has failed, or that the agent has closed. No check may be pending.
     fn restore_connection(&mut self) {
         // An empty write fails if the peer has closed the socket.
@@ -268,7 +285,7 @@ impl CheckStream {
             _ => self.urls.try_recv().ok()?,
         };
         self.pending_size += url.len();
-        let lookup_count = CanonicalUrl::parse(&url).map_or(1, |url| url.get_expressions().len());
+        let lookup_count = CanonicalUrl::parse(&url).map_or(1, |url| url.count_expressions());
         let id = self.first_id + self.pending.len() as u64;
         let request = Request { id, url: url.into(), caller: String::new() };
         self.pending.push_back(PendingCheck {
@@ -364,7 +381,8 @@ impl Iterator for CheckStream {
             self.fill_window();
             let is_answered = self.pending.front()?.report.is_some();
             let (false, Ok(connection)) = (is_answered, &mut self.connection) else { break };
-            if let Err(error) = read_message(connection).and_then(|event| self.handle_event(event)) {
+            let event = Self::wait_for_event(connection, &self.socket_path).and_then(|()| read_message(connection));
+            if let Err(error) = event.and_then(|event| self.handle_event(event)) {
                 self.connection = Err(error);
             }
         }
@@ -389,6 +407,24 @@ mod tests {
     use serde_json::json;
 
     use super::*;
+
+    #[test]
+    fn read_timeout_follows_the_check_timeout_of_the_agent() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("agent.sock");
+        let listener = UnixListener::bind(&path).unwrap();
+        std::thread::spawn(move || {
+            let [mut first, _second] = [0, 300_000].map(|check_timeout_ms| {
+                let mut stream = listener.accept().unwrap().0;
+                let hello = Event::Hello { queue_capacity: 1, check_timeout_ms, lookup_time_ms: 0, stripe_count: None };
+                write_message(&mut stream, &hello).unwrap();
+                stream
+            });
+            let result = json!({"event": "result", "id": 0, "url": "", "status": "not_listed", "version": 1});
+            write_message(&mut first, &result).unwrap();
+        });
+        assert_eq!(CheckStream::from_urls(&path, ["a.test"]).next().unwrap().version, Some(1));
+    }
 
     #[test]
     fn expired_answers_are_repeated_together() {
