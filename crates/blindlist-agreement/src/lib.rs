@@ -35,7 +35,7 @@ mod validity_grant;
 use blindlist_protocol::messages::replication::{Progress, Recovery};
 use blindlist_protocol::{MAX_PUBLISHERS, Operator, STORE_COUNT, STORE_QUORUM, VersionId, is_successor_number};
 
-pub use self::election_timer::ElectionTimer;
+pub use self::election_timer::{ElectionTimer, Turn};
 pub use self::epoch::{get_publisher_index, is_within_delegation};
 pub use self::proposer::Proposer;
 pub use self::recovery::StoreId;

@@ -57,6 +57,11 @@ impl Proposer {
         self.fence.as_ref().map(|_| self.state.promise)
     }
 
+    /// Returns whether the process knows the epoch of every leader from before its start, so that it can confirm one.
+    pub fn is_synchronized(&self) -> bool {
+        self.is_synchronized
+    }
+
     /// Returns whether a version that the process has proposed is unsaved.
     pub fn has_proposal(&self) -> bool {
         self.proposal.is_some()

@@ -89,6 +89,10 @@ pub enum NotReadyCause {
     CatchingUp,
     #[strum(to_string = "hears no store")]
     NoStoreHeard,
+    #[strum(to_string = "hears no quorum of the stores of both operators")]
+    NoQuorumHeard,
+    #[strum(to_string = "its history conflicts with a saved version")]
+    HistoryConflict,
     #[strum(to_string = "a write to data_directory has stalled")]
     DiskStalled,
     #[strum(to_string = "neither leads nor follows a leading publisher")]

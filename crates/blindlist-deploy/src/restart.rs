@@ -41,8 +41,12 @@ struct NodeView {
     oldest_version: Option<u64>,
     is_history_complete: bool,
     is_backfilling: bool,
-    /// The stores of both operators that a publisher hears and that vote.
-    voting_peer_count: usize,
+    /// The stores that a store or publisher hears, and that vote in its history.
+    voting_peers: BTreeSet<NodeId>,
+    /// Whether a store hears a leader or a quorum of the other operator, without which it learns of no proposal.
+    hears_other_party: bool,
+    /// Whether a publisher can neither lead nor confirm a leader.
+    is_unsynchronized: bool,
     /// The versions that a worker holds or a frontend serves.
     versions: BTreeSet<u64>,
     frontend: Option<FrontendView>,
@@ -53,6 +57,14 @@ impl NodeView {
         let uptime = Duration::from_millis(report.traffic.uptime_ms);
         let mut view = Self { has_report: true, health: report.health, uptime, ..Self::default() };
         let Some(server) = report.details.process.as_server() else { return Self { is_unreadable: true, ..view } };
+        // The last snapshot of a stalled thread may have any age.
+        let replica = server.role.get_replica().filter(|_| view.health.cause != Some(NotReadyCause::LinkThreadStalled));
+        let peers = replica.iter().flat_map(|replica| &replica.peers).filter(|peer| !peer.has_other_history);
+        view.voting_peers = peers
+            .clone()
+            .filter(|peer| peer.is_caught_up && peer.node.role == Role::Store)
+            .map(|peer| peer.node)
+            .collect();
         match &server.role {
             RoleReport::Frontend(report) => {
                 view.versions = report.versions.iter().map(|version| version.number).collect();
@@ -70,13 +82,15 @@ impl NodeView {
             // A store that lacks a saved version, as on a full disk, cannot stage the next one.
             RoleReport::Store(status) => {
                 view.is_voter = status.is_voter && status.replica.versions_behind == 0;
+                let own_party = report.name.get_node().map(|node| node.party);
+                let mut publishers = peers.filter(|peer| peer.node.role == Role::Publisher);
+                view.hears_other_party = publishers.any(|peer| peer.is_caught_up)
+                    || view.voting_peers.iter().filter(|peer| Some(peer.party) != own_party).count() >= STORE_QUORUM;
                 view.oldest_version = status.replica.oldest_version;
                 view.is_history_complete = status.replica.is_history_complete;
                 view.is_backfilling = status.replica.is_backfilling;
             }
-            RoleReport::Publisher { status, .. } => {
-                view.voting_peer_count = status.replica.peers.iter().filter(|peer| peer.is_caught_up).count();
-            }
+            RoleReport::Publisher { status, .. } => view.is_unsynchronized = status.is_unsynchronized,
         }
         view
     }
@@ -153,35 +167,47 @@ impl RestartChecker {
 
     /// While a store is down, only publishers that have kept running let another store of its operator restart.
     fn check_publisher(&self, node: NodeId) -> Option<String> {
-        let has_leader = self.nodes.iter().any(|(other, view)| other.role == Role::Publisher && view.health.is_ready);
-        if !self.nodes.get(&node)?.has_report && !has_leader {
-            return Some(format!("{node} does not respond and may be leading, so the stores' votes are unknown"));
-        }
-        let count = self.nodes.get(&node).filter(|view| view.health.is_ready)?.voting_peer_count;
-        (count < 2 * STORE_COUNT).then(|| {
+        let publishers = self.nodes.iter().filter(|(other, _)| other.role == Role::Publisher);
+        let count = publishers.map(|(_, view)| view.voting_peers.len()).max().unwrap_or(0);
+        let is_needed = count < 2 * STORE_COUNT && !self.nodes.get(&node)?.is_unsynchronized;
+        is_needed.then(|| {
             format!(
-                "{node} hears {count} of {} stores vote; without it, one more restart of a store stops lookups",
+                "the publishers that respond hear {count} of {} stores vote; without {node}, one more restart of a store \
+                 stops lookups",
                 2 * STORE_COUNT
             )
         })
     }
 
     fn check_store(&self, node: NodeId, stopping: &BTreeSet<NodeId>) -> Option<String> {
-        let stores = self.iter_remaining((node, Role::Store), (0, usize::MAX), stopping);
+        let own_stores = self.nodes.iter().filter(|(other, _)| (other.party, other.role) == (node.party, Role::Store));
+        let newest_version = own_stores.clone().filter_map(|(_, view)| view.health.version).max();
         // A store is ready only while it vouches for its version.
-        let voters: Vec<_> =
-            stores.map(|(_, view)| view).filter(|view| view.health.is_ready && view.is_voter).collect();
+        let is_voter = |view: &NodeView| view.health.is_ready && view.is_voter && view.health.version == newest_version;
+        let voters: Vec<_> = own_stores.filter(|(other, view)| !stopping.contains(other) && is_voter(view)).collect();
         if let count @ ..STORE_QUORUM = voters.len() {
             return Some(format!(
-                "{node} would leave {count} ready stores that vote and vouch; a quorum is {STORE_QUORUM}"
+                "{node} would leave {count} ready stores that have the newest version, vote and vouch; a quorum is {STORE_QUORUM}"
             ));
+        }
+        for &(voter, view) in &voters {
+            if let Some((peer, _)) =
+                voters.iter().find(|&&(peer, _)| peer != voter && !view.voting_peers.contains(peer))
+            {
+                return Some(format!("{node} would leave {voter}, which does not hear {peer} vote"));
+            }
+            if !view.hears_other_party {
+                return Some(format!(
+                    "{node} would leave {voter}, which hears neither a leader nor the other operator"
+                ));
+            }
         }
         // After a restore no history is complete, since the versions before the backup are gone.
         let has_versions = |view: &&NodeView| match self.nodes.get(&node).and_then(|own| own.oldest_version) {
             Some(oldest) => view.is_history_complete || view.oldest_version.is_some_and(|other| other <= oldest),
             None => !view.is_backfilling,
         };
-        let count = voters.into_iter().filter(has_versions).count();
+        let count = voters.into_iter().map(|(_, view)| view).filter(has_versions).count();
         (count < STORE_QUORUM).then(|| {
             format!("{node} would leave {count} stores with its retained versions; a quorum is {STORE_QUORUM}")
         })
@@ -289,6 +315,11 @@ mod tests {
         name.parse::<ProcessName>().unwrap().get_node().unwrap()
     }
 
+    /// Returns the first `count` stores of both operators.
+    fn list_stores(count: usize) -> BTreeSet<NodeId> {
+        (0..count).map(|index| NodeId::new(Operator::BOTH[index / 3], Role::Store, index % 3)).collect()
+    }
+
     /// Returns operator A with two cells, all ready with versions 4 and 5, and 3 of 8 leases taken in every group.
     fn create_checker(profile: Profile) -> RestartChecker {
         let spec = DeploymentSpec::new(profile, 1000).unwrap();
@@ -314,7 +345,9 @@ mod tests {
                 oldest_version: Some(1),
                 is_history_complete: true,
                 is_backfilling: false,
-                voting_peer_count: 0,
+                voting_peers: list_stores(6),
+                hears_other_party: true,
+                is_unsynchronized: false,
                 versions: [4, 5].into(),
                 frontend: (role == Role::Frontend).then(|| frontend.clone()),
             };
@@ -410,17 +443,41 @@ mod tests {
     }
 
     #[test]
-    fn leading_publisher_may_stop_only_while_every_store_votes() {
-        let mut checker = create_checker(Profile::Small);
-        for (is_ready, voting_peer_count, expected) in [(true, 6, true), (true, 5, false), (false, 4, true)] {
-            let view = NodeView {
-                has_report: true,
-                health: Health { is_ready, version: Some(5), cause: None },
-                voting_peer_count,
-                ..NodeView::default()
-            };
+    fn store_may_stop_only_if_the_others_have_the_newest_version_and_hear_each_other_and_another_party() {
+        let faults: [fn(&mut NodeView); 3] = [
+            |view| view.health.version = Some(4),
+            |view| _ = view.voting_peers.remove(&parse_node("a-store-1")),
+            |view| view.hears_other_party = false,
+        ];
+        for (index, apply_fault) in faults.into_iter().enumerate() {
+            let mut checker = create_checker(Profile::Small);
+            apply_fault(checker.get_view("a-store-2"));
+            assert!(checker.is_safe("a-store-2") && !checker.is_safe("a-store-0"), "fault {index}");
+        }
+    }
+
+    #[test]
+    fn publisher_that_may_lead_or_confirm_may_stop_only_while_some_publisher_hears_every_store_vote() {
+        let create_view = |is_ready, voter_count| NodeView {
+            has_report: true,
+            health: Health { is_ready, version: Some(5), cause: None },
+            voting_peers: list_stores(voter_count),
+            ..NodeView::default()
+        };
+        let cases = [
+            (create_view(true, 6), 0, true),
+            (create_view(true, 5), 5, false),
+            (create_view(false, 4), 4, false),
+            (create_view(false, 0), 6, true),
+            (NodeView::default(), 5, false),
+            (NodeView::default(), 6, true),
+            (NodeView { is_unsynchronized: true, ..create_view(false, 4) }, 4, true),
+        ];
+        for (index, (view, other_voter_count, expected)) in cases.into_iter().enumerate() {
+            let mut checker = create_checker(Profile::Small);
             checker.nodes.insert(parse_node("publisher-0"), view);
-            assert_eq!(checker.is_safe("publisher-0"), expected, "voting_peer_count={voting_peer_count}");
+            checker.nodes.insert(parse_node("publisher-1"), create_view(true, other_voter_count));
+            assert_eq!(checker.is_safe("publisher-0"), expected, "case {index}");
         }
     }
 

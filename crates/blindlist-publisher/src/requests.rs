@@ -1,6 +1,7 @@
 //! What each request of the publisher's local API does.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use blindlist_api::publisher_api::{
     AllowResult, Command, PublicationResult, PublishReport, Request, RequestHeader, Response, RollbackResult,
@@ -8,15 +9,20 @@ use blindlist_api::publisher_api::{
 };
 use blindlist_server::RequestMode;
 use blindlist_sources::{
-    Contents, EditContext, Failure, FeedWatcher, ListEditor, ManualMode, ManualOptions, RollbackTarget, SearchResult,
-    SizeOverrides, SourceError, Sources, Update,
+    Contents, EditContext, FEED_DIRECTORY_NAME, Failure, FeedWatcher, ListEditor, ManualMode, ManualOptions,
+    RollbackTarget, SearchResult, SizeOverrides, SourceError, Sources, Update, VersionWriter,
 };
 use blindlist_table::{Change, Geometry, Metadata};
 use serde_json::{Value, json};
 
 use crate::Submitter;
+use crate::supervisor::supervise_command;
+
+/// For how long a command waits at a publisher that is cut off. A standby leads well before that.
+const ISOLATION_TIMEOUT: Duration = Duration::from_secs(15);
 
 /// Serves the requests of one publisher process.
+#[derive(Clone)]
 pub struct RequestHandler {
     /// Writes its versions through `submitter`.
     pub editor: ListEditor,
@@ -29,9 +35,19 @@ pub struct RequestHandler {
 }
 
 impl RequestHandler {
-    /// Blocks until `request` has a result.
+    /// Blocks until `request` has a result, or the publisher cannot serve it. The caller then ends `context.is_current`.
     pub fn handle_request(&self, request: Request, context: EditContext) -> Response<Value> {
-        let result = match request {
+        let handler = self.clone();
+        let get_status = || self.submitter.get_command_status();
+        match supervise_command(get_status, ISOLATION_TIMEOUT, move || handler.run_request(request, context)) {
+            Ok(value) => Response::Completed(value),
+            Err(Failure::Refused(reason)) => Response::Refused(reason),
+            Err(Failure::Unavailable(reason)) => Response::Unavailable(reason),
+        }
+    }
+
+    fn run_request(&self, request: Request, context: EditContext) -> Result<Value, Failure> {
+        match request {
             Request::Publish(header, changes, _, state) if header.replace && header.rollback => {
                 self.restore_version(header, changes, state, context)
             }
@@ -39,11 +55,6 @@ impl RequestHandler {
                 self.publish_changes(header, changes, expressions, context)
             }
             Request::Command(command) => self.run_command(command, context),
-        };
-        match result {
-            Ok(value) => Response::Completed(value),
-            Err(Failure::Refused(reason)) => Response::Refused(reason),
-            Err(Failure::Unavailable(reason)) => Response::Unavailable(reason),
         }
     }
 
@@ -137,6 +148,14 @@ impl RequestHandler {
             Command::GetAuditTrail => json!(self.editor.query_list(|sources| sources.list_audit_events())?),
             Command::GetStatus => {
                 let report = self.watcher.read_report()?;
+                let has_feeds = self.has_feed_directory || report.feeds.keys().any(|name| name != FEED_DIRECTORY_NAME);
+                if has_feeds && self.submitter.get_term_start().is_none() {
+                    let index = self.submitter.get_command_status().leader_index;
+                    let leader = index.map_or("the leader".into(), |index| format!("publisher-{index}"));
+                    return Err(Failure::Unavailable(format!(
+                        "a standby does not know the faults of the feeds; run the command at {leader}"
+                    )));
+                }
                 let entry_counts = self.editor.query_list(|sources| sources.count_entries())?;
                 json!(SourcesStatus { report, entry_counts })
             }

@@ -7,7 +7,7 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use blindlist_api::publisher_api::TableSize;
 use blindlist_runtime::lock;
-use blindlist_server::{Edit, PublishError, Publisher, Request, RequestMode};
+use blindlist_server::{CommandStatus, Edit, PublishError, Publisher, Request, RequestMode};
 use blindlist_sources::{Failure, IsCurrent, Planner, Query, Update, VersionWriter};
 
 /// Setting the value wakes the waiting thread, and neither blocks nor spins.
@@ -18,13 +18,14 @@ enum Submission {
     Query(Query),
 }
 
-fn convert_error(error: PublishError) -> Failure {
+pub(crate) fn convert_error(error: PublishError) -> Failure {
     match error {
         PublishError::Interrupted
         | PublishError::SeedRequired
         | PublishError::HistoryConflict(_)
         | PublishError::CorruptMemory
         | PublishError::Withdrawn
+        | PublishError::NotLeader { .. }
         | PublishError::QueueFull { .. } => Failure::Unavailable(error.to_string()),
         _ => Failure::Refused(error.to_string()),
     }
@@ -43,6 +44,8 @@ pub struct Submitter {
     term_start: Arc<AtomicU64>,
     has_version: Arc<OnceLock<()>>,
     is_input_stalled: Arc<AtomicBool>,
+    /// The link thread only tries this lock.
+    command_status: Arc<Mutex<CommandStatus>>,
 }
 
 impl Submitter {
@@ -51,13 +54,25 @@ impl Submitter {
     /// `remove_marker` removes what allows this publisher to start a new list, and returns whether it has succeeded.
     pub fn new(remove_marker: impl Fn() -> bool + Send + Sync + 'static) -> (Self, impl FnMut(&mut Publisher)) {
         let (queue, dry_run_lock, is_marker_removed, term_start, has_version, is_input_stalled) = Default::default();
-        let remove_marker = Box::new(remove_marker);
-        let submitter =
-            Self { queue, dry_run_lock, remove_marker, is_marker_removed, term_start, has_version, is_input_stalled };
+        let (remove_marker, command_status) = (Box::new(remove_marker), Arc::default());
+        let submitter = Self {
+            queue,
+            dry_run_lock,
+            remove_marker,
+            is_marker_removed,
+            term_start,
+            has_version,
+            is_input_stalled,
+            command_status,
+        };
         let (queue, mut pending) = (Arc::clone(&submitter.queue), Vec::new());
         let (term_start, has_version) = (Arc::clone(&submitter.term_start), Arc::clone(&submitter.has_version));
         let (is_input_stalled, mut epoch) = (Arc::clone(&submitter.is_input_stalled), None);
+        let command_status = Arc::clone(&submitter.command_status);
         let exchange_requests = move |publisher: &mut Publisher| {
+            if let Ok(mut status) = command_status.try_lock() {
+                *status = publisher.get_command_status();
+            }
             if mem::replace(&mut epoch, publisher.get_epoch()) != epoch {
                 let unix_time = epoch.and_then(|_| UNIX_EPOCH.elapsed().ok()).unwrap_or_default();
                 term_start.store(unix_time.as_nanos() as u64, Ordering::Relaxed);
@@ -93,6 +108,10 @@ impl Submitter {
         let slot = ResultSlot::default();
         self.push_submission(Submission::Request(request, is_current, Arc::clone(&slot)));
         slot.wait().clone()
+    }
+
+    pub(crate) fn get_command_status(&self) -> CommandStatus {
+        *lock(&self.command_status)
     }
 
     /// Returns the size of the newest table, saved or staged.

@@ -26,13 +26,13 @@ pub use frontend::{
 pub use keys::{KeyStatus, load_key_statements, read_stored_statements};
 pub use peer_traffic::PeerTraffic;
 pub use publisher::{
-    Edit, FilterVersion, FilterWriter, Outcome, Planner, Publication, PublicationId, PublishError, Publisher,
-    PublisherStatus, Query, Request, RequestMode, create_seed_file,
+    CommandStatus, Edit, FilterVersion, FilterWriter, Outcome, Planner, Publication, PublicationId, PublishError,
+    Publisher, PublisherStatus, Query, Request, RequestMode, create_seed_file,
 };
 pub use replica::{
-    HistoryConflict, HistoryError, PeerStatus, ReplicaStatus, SEED_FILE_NAME, SavedContents, export_seed_file,
-    list_saved_versions, list_version_files, read_change_counts, read_history_serial, read_saved_contents,
-    read_saved_version, verify_seed_file, write_next_history,
+    HistoryConflict, HistoryError, PeerStatus, ReplicaStatus, SEED_FILE_NAME, SavedContents, Staleness,
+    export_seed_file, list_saved_versions, list_version_files, read_change_counts, read_history_serial,
+    read_saved_contents, read_saved_version, verify_seed_file, write_next_history,
 };
 pub use resources::{Resources, StartError, create_batch_layout, create_coding, list_slice_specs};
 pub use slice_object::{SliceObject, decompress_part};

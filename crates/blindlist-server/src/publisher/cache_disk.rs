@@ -1,4 +1,4 @@
-//! A publisher's data directory, which only caches what the stores hold, so that no failed or stalled write stops a version.
+//! A publisher's data directory, which only caches what the stores hold, so that no failed or stalled operation stops a version.
 
 use std::collections::BTreeSet;
 use std::io::{self, ErrorKind};
@@ -9,6 +9,8 @@ use std::time::Duration;
 use blindlist_runtime::{Disk, Executor, Time, lock};
 
 use crate::disk_stall::{OperationCounts, StallTimer};
+use crate::replica::files::{FileKind, FileName};
+use crate::replica::jobs::WriteCache;
 
 /// Versions wait this long for a busy disk, and then continue from memory until it is idle.
 const MAX_WRITE_DELAY: Duration = Duration::from_secs(10);
@@ -26,6 +28,35 @@ struct Backlog {
     changes: Vec<Arc<Change>>,
     /// The files after those changes, once the directory has been listed.
     names: Option<BTreeSet<String>>,
+    /// The last delta, until its certificate follows. The stores need it even if the disk stalls after its write.
+    staged_delta: Option<(FileName, Arc<Change>)>,
+}
+
+impl Backlog {
+    fn find_last_change(&self, name: &str) -> Option<Arc<Change>> {
+        let staged_delta = self.staged_delta.iter().map(|(_, change)| change);
+        self.changes.iter().chain(staged_delta).find(|change| change.name == name).cloned()
+    }
+
+    /// Returns the changes that are no longer needed. The link thread takes the lock, so they are dropped outside it.
+    fn push_change(&mut self, change: Arc<Change>) -> Vec<Arc<Change>> {
+        let file = FileName::parse(&change.name);
+        if let Some(names) = &mut self.names {
+            _ = if change.contents.is_some() { names.insert(change.name.clone()) } else { names.remove(&change.name) };
+        }
+        let released = match file {
+            Some(file) if file.kind == FileKind::Delta && change.contents.is_some() => {
+                self.staged_delta.replace((file, Arc::clone(&change)))
+            }
+            _ => self
+                .staged_delta
+                .take_if(|(delta, _)| file.is_some_and(|file| (file.number, file.key) == (delta.number, delta.key))),
+        };
+        let replaced = self.changes.extract_if(.., |other| other.name == change.name);
+        let unused = replaced.chain(released.map(|(_, change)| change)).collect();
+        self.changes.push(change);
+        unused
+    }
 }
 
 struct Cache {
@@ -33,7 +64,6 @@ struct Cache {
     backlog: Mutex<Backlog>,
     /// Held while changes are written.
     write_lock: Mutex<()>,
-    reads: OperationCounts,
     writes: OperationCounts,
     error_count: AtomicU64,
     is_overdue: AtomicBool,
@@ -43,6 +73,8 @@ struct Cache {
 pub(super) struct CacheDisk {
     cache: Arc<Cache>,
     executor: Arc<dyn Executor>,
+    /// The reads through this handle that wait for the disk.
+    reads: OperationCounts,
 }
 
 impl Cache {
@@ -83,26 +115,16 @@ impl CacheDisk {
     /// `executor` runs the writes to `disk`.
     pub fn new(disk: Arc<dyn Disk>, executor: Arc<dyn Executor>) -> Self {
         let (backlog, write_lock, reads, writes, error_count, is_overdue) = Default::default();
-        Self { cache: Arc::new(Cache { disk, backlog, write_lock, reads, writes, error_count, is_overdue }), executor }
+        Self { cache: Arc::new(Cache { disk, backlog, write_lock, writes, error_count, is_overdue }), executor, reads }
     }
 
     pub fn get_error_count(&self) -> u64 {
         self.cache.error_count.load(Ordering::Relaxed)
     }
 
-    /// Returns whether writes are unfinished, and still worth waiting for.
-    pub fn is_flushing(&self) -> bool {
-        self.cache.writes.get_position().is_some() && !self.cache.is_overdue.load(Ordering::Relaxed)
-    }
-
     fn push_change(&self, name: &str, contents: Option<Vec<u8>>) -> io::Result<()> {
-        let mut backlog = lock(&self.cache.backlog);
-        if let Some(names) = &mut backlog.names {
-            _ = if contents.is_some() { names.insert(name.to_owned()) } else { names.remove(name) };
-        }
-        backlog.changes.retain(|change| change.name != name);
-        backlog.changes.push(Arc::new(Change { name: name.to_owned(), contents, has_failed: false.into() }));
-        drop(backlog);
+        let change = Arc::new(Change { name: name.to_owned(), contents, has_failed: false.into() });
+        let _unused = lock(&self.cache.backlog).push_change(change);
         let cache = Arc::clone(&self.cache);
         cache.writes.record_start();
         self.executor.submit_job(Box::new(move || {
@@ -115,8 +137,25 @@ impl CacheDisk {
     /// Returns the disk after the earlier changes have reached it. Only the loading of the directory needs that.
     fn flush_changes(&self) -> &dyn Disk {
         while self.cache.write_next_change().is_some() {}
-        lock(&self.cache.backlog).names = None;
+        let mut backlog = lock(&self.cache.backlog);
+        (backlog.names, backlog.staged_delta) = (None, None);
         &*self.cache.disk
+    }
+}
+
+impl WriteCache for CacheDisk {
+    fn is_flushing(&self) -> bool {
+        self.cache.writes.get_position().is_some() && !self.cache.is_overdue.load(Ordering::Relaxed)
+    }
+
+    fn contains_file(&self, file: FileName) -> bool {
+        lock(&self.cache.backlog).find_last_change(&file.to_string()).is_some()
+    }
+
+    /// The handle has its own `reads`, since a stall of those blocks none of the table's jobs.
+    fn get_reader(&self) -> (&dyn Executor, Arc<dyn Disk>) {
+        let (cache, executor) = (Arc::clone(&self.cache), Arc::clone(&self.executor));
+        (&*self.executor, Arc::new(Self { cache, executor, reads: OperationCounts::default() }))
     }
 }
 
@@ -137,7 +176,7 @@ impl Disk for CacheDisk {
         }
         let changes = backlog.changes.clone();
         drop(backlog);
-        let mut names = BTreeSet::from_iter(self.cache.reads.run_operation(|| self.cache.disk.list_files())?);
+        let mut names = BTreeSet::from_iter(self.reads.run_operation(|| self.cache.disk.list_files())?);
         for Change { name, contents, .. } in changes.iter().map(Arc::as_ref) {
             _ = if contents.is_some() { names.insert(name.clone()) } else { names.remove(name) };
         }
@@ -145,10 +184,10 @@ impl Disk for CacheDisk {
     }
 
     fn read_file(&self, name: &str) -> io::Result<Vec<u8>> {
-        let change = lock(&self.cache.backlog).changes.iter().find(|change| change.name == name).cloned();
+        let change = lock(&self.cache.backlog).find_last_change(name);
         match change {
             Some(change) => change.contents.clone().ok_or(ErrorKind::NotFound.into()),
-            None => self.cache.reads.run_operation(|| self.cache.disk.read_file(name)),
+            None => self.reads.run_operation(|| self.cache.disk.read_file(name)),
         }
     }
 
@@ -191,8 +230,8 @@ pub(super) struct StallDetector {
 }
 
 impl StallDetector {
-    pub fn follow_disk(&mut self, CacheDisk { cache, .. }: &CacheDisk, now: Time) {
-        self.is_read_stalled = self.read_timer.poll_stall(&cache.reads, now);
+    pub fn follow_disk(&mut self, CacheDisk { cache, reads, .. }: &CacheDisk, now: Time) {
+        self.is_read_stalled = self.read_timer.poll_stall(reads, now);
         self.is_stalled = self.write_timer.poll_stall(&cache.writes, now) || self.is_read_stalled;
         self.busy_time = cache.writes.get_position().map(|_| self.busy_time.unwrap_or(now));
         cache.is_overdue.store(self.busy_time.is_some_and(|time| now - time >= MAX_WRITE_DELAY), Ordering::Relaxed);

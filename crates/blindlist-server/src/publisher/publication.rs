@@ -135,6 +135,15 @@ pub enum PublishError {
     /// The publisher has found a fault in its memory, and loads its list again. Submitting the publication again is harmless.
     #[error("the list in the publisher's memory was corrupt and is being loaded again; repeat the publication")]
     CorruptMemory,
+    /// The publisher is a standby, and must not depose the working leader.
+    #[error(
+        "publisher-{leader_index} leads, and a standby takes over only while all six stores vote, hear the leader and \
+         have its version; run the command at publisher-{leader_index}"
+    )]
+    NotLeader {
+        /// The index of the leading publisher.
+        leader_index: u32,
+    },
     /// The requester no longer waits, and the request has not started.
     #[error("the request was withdrawn")]
     Withdrawn,

@@ -1,15 +1,11 @@
 //! What a publisher reports of itself.
 
-use std::time::Duration;
-
+use blindlist_agreement::{Proposer, get_publisher_index};
 use blindlist_runtime::Now;
 use serde::{Deserialize, Serialize};
 
 use super::Publisher;
-use crate::replica::ReplicaStatus;
-
-/// For how long a standby may lack a saved version before it reports that. Each version reaches it after the stores.
-const MAX_LAG: Duration = Duration::from_secs(30);
+use crate::replica::{HistoryConflict, ReplicaStatus};
 
 /// The state of a [`Publisher`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -20,6 +16,9 @@ pub struct PublisherStatus {
     pub is_following: bool,
     /// Whether it has not held the stores' newest version since its start or for 30 s, so that it cannot take over.
     pub is_lagging: bool,
+    /// Whether the process has never heard a quorum of voters of each operator, so that it neither leads nor confirms a leader.
+    #[serde(default)]
+    pub is_unsynchronized: bool,
     /// Whether the stores of an operator have another `publisher_count`, so that it cannot be elected.
     #[serde(default)]
     pub has_other_publisher_count: bool,
@@ -39,7 +38,28 @@ pub struct PublisherStatus {
     pub replica: ReplicaStatus,
 }
 
+/// What decides whether a command should wait for a [`Publisher`].
+#[derive(Clone, Copy, Debug, Default)]
+pub struct CommandStatus {
+    /// Whether it has lost the stores' quorums since its start, and another publisher may be leading.
+    pub is_isolated: bool,
+    /// See [`ReplicaStatus::history_conflict`].
+    pub conflict: Option<HistoryConflict>,
+    /// The index of the leader that it follows as a standby.
+    pub leader_index: Option<u32>,
+}
+
 impl Publisher {
+    /// Returns the state after the last step. Unlike [`get_status`](Self::get_status), it is cheap.
+    pub fn get_command_status(&self) -> CommandStatus {
+        let proposer = self.proposer.as_ref().filter(|_| self.is_following());
+        CommandStatus {
+            is_isolated: self.is_isolated,
+            conflict: self.replica.get_conflict(),
+            leader_index: proposer.map(|proposer| get_publisher_index(proposer.known_epoch)),
+        }
+    }
+
     /// Returns the state of the publisher.
     pub fn get_status(&self, now: Now) -> PublisherStatus {
         let active_count = self.active.iter().filter(|active| active.id.is_some()).count();
@@ -48,7 +68,8 @@ impl Publisher {
         PublisherStatus {
             is_leader: self.get_leader_epoch().is_some(),
             is_following: self.is_following(),
-            is_lagging: self.caught_up_time.is_none_or(|time| now.time - time >= MAX_LAG),
+            is_lagging: self.replica.has_lasting_lag(now),
+            is_unsynchronized: !self.proposer.as_ref().is_some_and(Proposer::is_synchronized),
             has_other_publisher_count: self.replica.peers().create_view(now, true).has_other_publisher_count(),
             epoch: self.get_epoch(),
             saved_version: Some(self.replica.get_saved_number()).filter(|&number| number > 0),

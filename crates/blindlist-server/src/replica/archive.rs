@@ -181,14 +181,21 @@ impl Archive {
         if self.scrub.is_some() || now < self.next_scrub {
             return;
         }
-        self.scrubbed_file = self.history.find_next_file(self.scrubbed_file, self.is_first_scrub);
-        self.is_first_scrub &= self.scrubbed_file.is_some();
-        let read_file = |file: FileName| {
-            jobs.spawn_disk(move |disk| file.read_or_remove(disk).map(drop).map_err(|error| (file, error)))
+        let Some(file) = self.history.find_next_file(self.scrubbed_file, self.is_first_scrub) else {
+            let interval_seconds = match self.retention_seconds {
+                0 => MAX_SCRUB_INTERVAL_SECONDS,
+                seconds => (seconds / 7).clamp(MIN_SCRUB_INTERVAL_SECONDS, MAX_SCRUB_INTERVAL_SECONDS),
+            };
+            (self.scrubbed_file, self.is_first_scrub) = (None, false);
+            self.next_scrub = now + Duration::from_secs(interval_seconds);
+            return;
         };
-        self.scrub = self.scrubbed_file.map(read_file);
-        let interval = (self.retention_seconds / 7).clamp(MIN_SCRUB_INTERVAL_SECONDS, MAX_SCRUB_INTERVAL_SECONDS);
-        self.next_scrub = now + if self.scrub.is_some() { SCRUB_PAUSE } else { Duration::from_secs(interval) };
+        self.scrub =
+            jobs.spawn_read(&[file], move |disk| file.read_or_remove(disk).map(drop).map_err(|error| (file, error)));
+        if self.scrub.is_some() {
+            self.scrubbed_file = Some(file);
+        }
+        self.next_scrub = now + SCRUB_PAUSE;
     }
 }
 

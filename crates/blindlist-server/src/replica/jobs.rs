@@ -17,6 +17,21 @@ const MAX_RETRY_DELAY: Duration = Duration::from_secs(20);
 /// Multiplies the duration of a failed write, so that a snapshot that does not fit leaves the disk to other writes.
 const RETRY_DELAY_FACTOR: u32 = 8;
 
+/// Reads that may wait for the disk behind a [`WriteCache`]. They must leave some of the builds to the files in memory.
+const MAX_UNCACHED_READS: usize = super::MAX_CONCURRENT_READS / 2;
+
+/// A disk that keeps files in memory, and writes them in the background.
+pub(crate) trait WriteCache: Send + Sync {
+    /// Returns whether writes are unfinished, and still worth waiting for.
+    fn is_flushing(&self) -> bool;
+
+    /// Returns whether `file` can be read without the disk.
+    fn contains_file(&self, file: FileName) -> bool;
+
+    /// Returns the executor that may wait for the disk, and the disk for its jobs.
+    fn get_reader(&self) -> (&dyn Executor, Arc<dyn Disk>);
+}
+
 pub(crate) struct Jobs {
     disk: Arc<dyn Disk>,
     disk_executor: Arc<dyn Executor>,
@@ -25,8 +40,10 @@ pub(crate) struct Jobs {
     finished_count: Arc<AtomicUsize>,
     /// The value of `finished_count` at the last poll.
     polled_count: usize,
-    /// Returns whether a disk that writes in the background is still doing so.
-    pub is_disk_flushing: Box<dyn Fn() -> bool + Send>,
+    /// Present if `disk` is such a cache. The jobs of `disk_executor` must then not wait for the disk behind it.
+    pub cache: Option<Arc<dyn WriteCache>>,
+    /// Each unfinished read of the disk behind `cache` holds a clone.
+    read_token: Arc<()>,
     pub disk_error_count: u64,
     pub damaged_file_count: u64,
 }
@@ -40,7 +57,8 @@ impl Jobs {
             started_count: Cell::new(0),
             finished_count: Arc::default(),
             polled_count: 0,
-            is_disk_flushing: Box::new(|| false),
+            cache: None,
+            read_token: Arc::default(),
             disk_error_count: 0,
             damaged_file_count: 0,
         }
@@ -53,8 +71,11 @@ impl Jobs {
     /// Returns whether a job had not finished at the previous call, so that its result may be uncollected.
     pub fn has_uncollected_job(&mut self) -> bool {
         let finished_count = self.finished_count.load(Ordering::Relaxed);
-        std::mem::replace(&mut self.polled_count, finished_count) < self.started_count.get()
-            || (self.is_disk_flushing)()
+        std::mem::replace(&mut self.polled_count, finished_count) < self.started_count.get() || self.is_disk_flushing()
+    }
+
+    fn is_disk_flushing(&self) -> bool {
+        self.cache.as_ref().is_some_and(|cache| cache.is_flushing())
     }
 
     /// Returns whether every job has finished, also those whose tasks were dropped.
@@ -69,6 +90,25 @@ impl Jobs {
     pub fn spawn_disk<T: Send + 'static>(&self, job: impl FnOnce(&dyn Disk) -> T + Send + 'static) -> Task<T> {
         let disk = self.get_disk();
         self.spawn_counted(&*self.disk_executor, move || job(&*disk))
+    }
+
+    /// Starts a `job` that reads `files`. Returns `None` if too many reads wait for the disk behind the cache.
+    pub fn spawn_read<T: Send + 'static>(
+        &self,
+        files: &[FileName],
+        job: impl FnOnce(&dyn Disk) -> T + Send + 'static,
+    ) -> Option<Task<T>> {
+        let Some(cache) = self.cache.as_ref().filter(|cache| !files.iter().all(|&file| cache.contains_file(file)))
+        else {
+            return Some(self.spawn_disk(job));
+        };
+        let token =
+            (Arc::strong_count(&self.read_token) <= MAX_UNCACHED_READS).then(|| Arc::clone(&self.read_token))?;
+        let (executor, disk) = cache.get_reader();
+        Some(self.spawn_counted(executor, move || {
+            let _token = token;
+            job(&*disk)
+        }))
     }
 
     /// Drops `value` in a job, because unmapping gigabytes would delay a tick.
@@ -142,6 +182,6 @@ impl DurableWrite {
             }
             Attempt::Waiting(..) | Attempt::Flushing => {}
         }
-        matches!(self.attempt, Attempt::Flushing) && !(jobs.is_disk_flushing)()
+        matches!(self.attempt, Attempt::Flushing) && !jobs.is_disk_flushing()
     }
 }

@@ -20,6 +20,7 @@ mod restore;
 mod save_times;
 mod scrub;
 pub(crate) mod seed;
+mod staleness;
 pub(crate) mod startup;
 mod status;
 mod transfer;
@@ -58,6 +59,7 @@ use self::quota::{LargeObjectQuota, classify_large_object};
 use self::restore::enter_next_history;
 pub use self::restore::{read_history_serial, write_next_history};
 pub use self::seed::{SEED_FILE_NAME, list_version_files, verify_seed_file};
+pub use self::staleness::Staleness;
 use self::startup::Loaded;
 pub use self::status::{PeerStatus, ReplicaStatus};
 use self::transfer::{ReadFailure, Transfer, VerifiedObject, build_object};
@@ -97,6 +99,8 @@ pub(crate) struct Replica {
     /// A conflict that the node has found outside the replication links.
     pub local_conflict: Option<HistoryConflict>,
     conflict: Option<HistoryConflict>,
+    /// When the node last heard both operators and held their newest version.
+    current_time: Option<Time>,
     wake_time: Time,
 }
 
@@ -127,6 +131,7 @@ impl Replica {
             forgery_filter: Default::default(),
             local_conflict: None,
             conflict: None,
+            current_time: None,
             wake_time: now.time,
             peers,
             keys,
@@ -176,7 +181,7 @@ impl Replica {
         self.jobs.drop_value(previous);
         self.peers.set_scope(scope);
         (self.loaded_version, self.reported_staged, self.local_conflict, self.conflict) = Default::default();
-        (self.keys.may_write, self.forgery_filter) = Default::default();
+        (self.keys.may_write, self.forgery_filter, self.current_time) = Default::default();
         true
     }
 
@@ -443,6 +448,7 @@ impl Replica {
             }
         }
         self.update_conflicts(now);
+        self.update_current_time(now);
         let staged = [self.pipeline.get_staged_id(), self.reported_staged];
         let build = |name| build_object(&self.jobs, &self.archive.history, staged, name);
         for failure in self.objects.advance_builds(&self.jobs, now.time, build) {
@@ -531,6 +537,7 @@ impl Replica {
             loaded_version: self.loaded_version,
             history_serial: self.scope().get_serial(),
             history_conflict: self.conflict,
+            staleness: self.find_staleness(now),
         }
     }
 }

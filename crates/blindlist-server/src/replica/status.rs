@@ -4,7 +4,7 @@ use blindlist_link::LinkCounters;
 use blindlist_protocol::NodeId;
 use serde::{Deserialize, Serialize};
 
-use super::HistoryConflict;
+use super::{HistoryConflict, Staleness};
 use crate::PeerTraffic;
 
 /// A store or publisher at the other end of a replication link.
@@ -31,6 +31,9 @@ pub struct ReplicaStatus {
     pub history_serial: u16,
     /// Why the node helps to save no version, although no restore is declared.
     pub history_conflict: Option<HistoryConflict>,
+    /// Why the node is not current. A lag shows only after a start, or once it has lasted for 30 s.
+    #[serde(default)]
+    pub staleness: Option<Staleness>,
     /// The version that the node holds durably and that is not saved yet.
     pub staged_version: Option<u64>,
     /// The oldest version from which the node can rebuild every version up to the newest.

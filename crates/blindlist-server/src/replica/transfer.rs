@@ -40,10 +40,12 @@ pub(crate) fn build_object(
         }
         HistoryObject::Deltas { first, last } if is_valid_range(first, last.number) && is_known(last) => {
             let versions = list_versions(history, first, last)?;
-            jobs.spawn_disk(move |disk| read_deltas(disk, &versions))
+            let files = Vec::from_iter(versions.into_iter().map(|version| FileName::new(version, FileKind::Delta)));
+            jobs.spawn_read(&files.clone(), move |disk| read_deltas(disk, &files))?
         }
         HistoryObject::Snapshot(version) if is_known(version) => {
-            jobs.spawn_disk(move |disk| read_file(disk, FileName::new(version, FileKind::Snapshot)).map(create_object))
+            let file = FileName::new(version, FileKind::Snapshot);
+            jobs.spawn_read(&[file], move |disk| read_file(disk, file).map(create_object))?
         }
         _ => return None,
     })
@@ -58,10 +60,10 @@ fn read_file(disk: &dyn Disk, file: FileName) -> Result<Vec<u8>, ReadFailure> {
     file.read_or_remove(disk).map_err(|error| (file, error))
 }
 
-fn read_deltas(disk: &dyn Disk, versions: &[VersionId]) -> Result<Object, ReadFailure> {
+fn read_deltas(disk: &dyn Disk, files: &[FileName]) -> Result<Object, ReadFailure> {
     let mut bytes = Vec::new();
-    for &version in versions {
-        let file = read_file(disk, FileName::new(version, FileKind::Delta))?;
+    for &name in files {
+        let file = read_file(disk, name)?;
         bytes.extend(encode(&file.len()));
         bytes.extend(file);
         if bytes.len() >= HistoryObject::DELTA_BATCH_SIZE {

@@ -1,10 +1,12 @@
 //! Standby publishers, the relay between the operators, and a publisher's stalled disk.
 
+use std::time::Duration;
+
 use blindlist_api::management::NotReadyCause;
 use blindlist_protocol::DeploymentSpec;
 use blindlist_publisher::get_publisher_health;
 use blindlist_runtime::simulation::HostId;
-use blindlist_server::Publication;
+use blindlist_server::{Publication, PublishError};
 
 use crate::cluster::*;
 
@@ -156,6 +158,48 @@ fn one_dead_store_and_one_restart_stop_no_version_beside_standbys() {
     }
 }
 
+/// The second store stops before, during or after the ticks of a takeover, or its disk has stalled long before.
+#[test]
+fn write_at_a_standby_deposes_no_leader_that_a_restarting_store_needs() {
+    for (step, is_stalled) in (0..400).step_by(50).map(|step| (step, false)).chain([(3000, true)]) {
+        let mut cluster = start_with_standbys(3, step);
+        cluster.crash_hosts(&[A[0]]);
+        cluster.publish_versions(1);
+        cluster.run_for(2 * SECOND);
+        cluster.world.set_stalled_executor(A[1], is_stalled.then_some(0));
+        cluster.submit_changes(PUBLISHERS[1], create_upserts(0..5, "standby"));
+        cluster.run_for(Duration::from_millis(step));
+        cluster.crash_hosts(&[A[1]]);
+        cluster.world.set_stalled_executor(A[1], None);
+        cluster.run_for(3 * SECOND);
+        cluster.start_hosts(&[A[1]]);
+        cluster.publish_versions(1);
+        let result = cluster.wait_for_outcome(PUBLISHERS[1]);
+        assert!(matches!(result, Err(PublishError::NotLeader { leader_index: 0 })), "step={step}: {result:?}");
+    }
+}
+
+#[test]
+fn stores_that_have_just_stopped_do_not_count_for_a_takeover() {
+    let mut cluster = start_with_standbys(3, 1);
+    cluster.run_for(SECOND);
+    cluster.crash_hosts(&A[..2]);
+    cluster.run_for(POLL_INTERVAL);
+    cluster.submit_changes(PUBLISHERS[1], create_upserts(0..5, "standby"));
+    cluster.run_for(3 * SECOND);
+    cluster.start_hosts(&[A[1]]);
+    cluster.publish_versions(1);
+    cluster.start_hosts(&[A[0]]);
+    cluster.wait_for_outcome(PUBLISHERS[1]).unwrap();
+}
+
+#[test]
+fn write_at_a_standby_replaces_a_dead_leader_beside_a_dead_store() {
+    let mut cluster = start_with_standbys(3, 2);
+    cluster.crash_hosts(&[A[0], PUBLISHER]);
+    cluster.publish_from(PUBLISHERS[2], create_upserts(0..5, "second"));
+}
+
 /// The elector of the dead successor has restarted, and can learn of its epoch from no voter.
 #[test]
 fn stale_leader_and_restarted_elector_save_no_second_version_with_one_number() {
@@ -243,6 +287,24 @@ fn stalled_disk_delays_one_version_is_reported_and_catches_up() {
     assert!(!is_stalled(&mut cluster));
     cluster.check_history(&STORES);
     assert!(cluster.export_records(PUBLISHER, number).unwrap() == cluster.records);
+}
+
+#[test]
+fn publisher_reads_no_file_while_idle_and_serves_its_proposal_from_memory() {
+    let mut cluster = Cluster::start(&create_spec(), 8);
+    cluster.run_for(10 * SECOND);
+    // Any read of the lost files would now be counted as damage.
+    cluster.world.get_disk(PUBLISHER).wipe();
+    cluster.run_for(60 * SECOND);
+    assert_eq!(cluster.get_publisher_status(PUBLISHER).unwrap().replica.damaged_file_count, 0);
+
+    let changes = create_upserts(0..5, "second");
+    cluster.submit_changes(PUBLISHER, changes);
+    cluster.wait_until("the delta is written", |cluster| !cluster.list_file_names(PUBLISHER, ".delta").is_empty());
+    cluster.world.get_disk(PUBLISHER).wipe();
+    cluster.world.set_stalled_executor(PUBLISHER, Some(0));
+    assert_eq!(cluster.wait_for_outcome(PUBLISHER).unwrap().version, 2);
+    assert_eq!(cluster.get_publisher_status(PUBLISHER).unwrap().replica.damaged_file_count, 0);
 }
 
 #[test]

@@ -304,14 +304,15 @@ fn command_that_lapses_at_an_isolated_standby_changes_nothing_and_deposes_no_lea
         let mut feeds = FeedCluster::start(11);
         let number = feeds.cluster.get_newest_number();
         feeds.cluster.world.partition_both_ways(&PUBLISHERS[1..2], &STORES);
-        feeds.cluster.run_for(2 * SECOND);
         let (handler, connection) = (Arc::clone(&feeds.processes[1].handler), Arc::new(()));
         let requester = Arc::downgrade(&connection);
         let context = EditContext { is_current: Arc::new(move || requester.strong_count() > 0), ..Default::default() };
         let thread = thread::spawn(move || handler.handle_request(Request::Command(command), context));
         while !feeds.exchange_requests(1) {
+            assert!(!thread.is_finished(), "the request has not been queued");
             thread::yield_now();
         }
+        feeds.cluster.run_for(2 * SECOND);
         drop(connection);
         assert!(!feeds.exchange_requests(1), "the request is still queued");
         assert!(matches!(thread.join().unwrap(), Response::Unavailable(_)));

@@ -22,4 +22,5 @@ mod renewal;
 mod restart_orders;
 mod restores;
 mod rollbacks;
+mod staleness;
 mod workers;

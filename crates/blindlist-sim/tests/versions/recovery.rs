@@ -185,6 +185,10 @@ fn publisher_with_the_only_copy_of_a_proposal_survives_corrupt_files() {
     let names = cluster.list_file_names(PUBLISHER, ".delta");
     assert_eq!(names.len(), 3);
     names.iter().for_each(|name| cluster.world.get_disk(PUBLISHER).save_file(name, &[b"corrupt"]).unwrap());
+    // A publisher's scrub is daily, and paused hosts take no simulated steps.
+    (0..=PUBLISHER).for_each(|host| cluster.world.pause_host(host));
+    cluster.world.run_for(24 * 3600 * SECOND);
+    (0..=PUBLISHER).for_each(|host| cluster.world.resume_host(host));
     cluster.wait_until("the scrub has found the saved deltas", |cluster| {
         cluster.get_publisher_status(PUBLISHER).unwrap().replica.damaged_file_count == 2
     });

@@ -9,6 +9,7 @@ use blindlist_deploy::config::NodeFile;
 use blindlist_deploy::reports::RoleReport;
 use blindlist_protocol::messages::client::ClientLayout;
 use blindlist_protocol::{NodeConfig, NodeSecret, Role};
+use blindlist_publisher::get_store_health;
 use blindlist_runtime::{
     Now, Priority, StreamLimits, StreamNode, ThreadExecutor, count_cpus, lower_thread_priority, pin_thread_to_next_cpu,
     read_clock,
@@ -166,13 +167,7 @@ impl ManagedNode for Store {
     }
 
     fn get_health(status: &StoreStatus) -> Health {
-        // Only a new deployment can be without a version. A restore always starts from one.
-        let lacks_restored_version = status.saved_version.is_none() && status.replica.history_serial > 0;
-        let requirements = [
-            (status.is_caught_up && !lacks_restored_version, NotReadyCause::CatchingUp),
-            (status.is_vouching || status.saved_version.is_none(), NotReadyCause::NotVouching),
-        ];
-        Health::from_requirements(status.saved_version, &requirements)
+        get_store_health(status)
     }
 
     fn get_key_status(&self) -> KeyStatus {

@@ -73,12 +73,6 @@ impl Peers {
         count_quorums(self.iter_responsive_peers(now).filter(|peer| condition(peer))) == Operator::BOTH.len()
     }
 
-    /// Returns whether every other store is responsive and reports this node's history.
-    pub fn hears_all_stores(&self, now: Now) -> bool {
-        let mut stores = self.peers.iter().enumerate().filter(|(_, peer)| peer.node.role == Role::Store);
-        stores.all(|(index, peer)| self.is_shared(peer) && self.is_responsive(index, now))
-    }
-
     /// Returns whether every other store has been given a seed file, or has been silent for `timeout`.
     pub fn has_only_seeded_stores(&self, timeout: Duration, now: Now) -> bool {
         let mut stores = self.peers.iter().enumerate().filter(|(_, peer)| peer.node.role == Role::Store);
