@@ -6,7 +6,7 @@
 mod client;
 mod encoding;
 
-use blindlist_sources::{AuditNote, EntryCounts, FeedsReport, FileEnding, Omissions, RollbackReport};
+use blindlist_sources::{AllowReport, AuditNote, EntryCounts, FeedsReport, FileEnding, Omissions, RollbackReport};
 pub use blindlist_sources::{PublishReport, SizeOverrides};
 use blindlist_table::Change;
 use serde::{Deserialize, Serialize};
@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 pub use self::client::{
     PublishOptions, publish_changes, publish_with_expressions, send_audited_command, send_command, send_publication,
 };
-pub use self::encoding::read_request;
+pub use self::encoding::{decode_expiry_times, encode_expiry_times, read_request};
 
 /// The first line of a publication.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -28,7 +28,11 @@ pub struct RequestHeader {
     pub change_count: u64,
     /// With `replace`, the changes are an earlier version, whose entries return to their feeds.
     pub rollback: bool,
-    /// The size of the encoded metadata of that version, which follows the changes.
+    /// With `replace`, the changes come from `export --urls`, so one that equals the present record changes nothing.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub export: bool,
+    /// The size of what follows the changes: the encoded metadata of a rollback's version, and otherwise the result of
+    /// [`encode_expiry_times`].
     #[serde(skip_serializing_if = "Option::is_none")]
     pub state_size: Option<u64>,
     /// The only feed that the rollback restores.
@@ -129,7 +133,7 @@ pub struct TableSize {
 /// A whole request.
 #[derive(Clone, Debug)]
 pub enum Request {
-    /// Changes to the list, their expressions, and the encoded metadata of a rollback.
+    /// Changes to the list, their expressions, and the bytes of `state_size`.
     Publish(RequestHeader, Vec<Change>, Vec<Box<str>>, Option<Vec<u8>>),
     /// Any other request.
     Command(Command),
@@ -173,8 +177,9 @@ pub struct AllowResult {
     /// Its effect.
     #[serde(flatten)]
     pub report: PublishReport,
-    /// The expressions that were not listed before.
-    pub not_listed: Vec<String>,
+    /// What it has left as it was.
+    #[serde(flatten)]
+    pub details: AllowReport,
     /// Every entry that still lists a part of an allowed host or directory.
     pub still_listed: Vec<String>,
     /// The listed entries that came as bare hashes, and so may do that too.

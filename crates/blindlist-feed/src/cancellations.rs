@@ -1,6 +1,6 @@
 //! The rules and rows of a file that cancel its other entries.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::time::SystemTime;
 
 use crate::entry::Position;
@@ -41,12 +41,14 @@ impl Ambiguity {
 
 /// One version of a STIX indicator.
 pub(crate) struct IndicatorVersion {
-    /// The hash of the indicator's `id`.
+    /// The hash of the indicator's `id`, or without one of its text.
     pub id: Hash,
     /// Whether the version is revoked, which is final, and its `modified` time. The highest one applies.
     pub rank: (bool, Option<SystemTime>),
     /// The entries that it lists.
     pub hashes: Vec<Hash>,
+    /// Its `valid_until` in Unix seconds, or `u64::MAX`.
+    pub expiry_time: u64,
 }
 
 /// What a file, or a contiguous part of it, states about its other rows.
@@ -141,4 +143,23 @@ pub(crate) fn count_superseded_listings(versions: &[IndicatorVersion]) -> HashMa
         *counts.entry(hash).or_default() += 1;
     }
     counts
+}
+
+/// Returns when the last current indicator of each entry ends, if only indicators list it, in ascending hash order.
+/// `count_listings` returns how many rows list an entry.
+pub(crate) fn list_expiry_times(
+    versions: &[IndicatorVersion],
+    count_listings: impl Fn(&Hash) -> usize,
+) -> Vec<(Hash, u64)> {
+    let (current, earlier) = partition_versions(versions);
+    let mut entries = BTreeMap::<&Hash, (usize, u64)>::new();
+    let current = current.into_iter().map(|version| (version, version.expiry_time));
+    for (version, expiry_time) in current.chain(earlier.into_iter().map(|version| (version, 0))) {
+        for hash in &version.hashes {
+            let (count, time) = entries.entry(hash).or_default();
+            (*count, *time) = (*count + 1, expiry_time.max(*time));
+        }
+    }
+    entries.retain(|hash, (count, time)| *time != u64::MAX && (1..=*count).contains(&count_listings(hash)));
+    entries.into_iter().map(|(hash, (_, time))| (*hash, time)).collect()
 }

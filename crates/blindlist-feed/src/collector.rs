@@ -8,8 +8,8 @@ use std::time::SystemTime;
 use rayon::prelude::*;
 
 use crate::background_task::BackgroundTask;
-use crate::cancellations::{Cancellations, IndicatorVersion, count_superseded_listings};
-use crate::entry::Position;
+use crate::cancellations::{Cancellations, IndicatorVersion, count_superseded_listings, list_expiry_times};
+use crate::entry::{Entry, Position};
 use crate::entry_buffer::{Counts, EntryBuffer, MAX_ERROR_TEXT_LINKS, RowHashes};
 use crate::entry_set::EntrySet;
 use crate::exceptions::{StatedException, select_exceptions};
@@ -37,6 +37,8 @@ const MAX_REPORT_SECTION_ENTRIES: u64 = 100;
 pub(crate) struct Collector<'a> {
     pub options: &'a ImportOptions,
     entries: EntrySet,
+    /// See [`EntryBuffer::withdrawn_entries`].
+    withdrawn_entries: Vec<Entry>,
     exceptions: Vec<StatedException>,
     important_rules: HashSet<[u8; 32]>,
     /// The last row of the current file that has an entry or exception.
@@ -44,6 +46,8 @@ pub(crate) struct Collector<'a> {
     /// See [`EntryBuffer::may_be_empty`], for the current file.
     pub may_be_empty: bool,
     next_change_time: Option<SystemTime>,
+    next_start_time: Option<SystemTime>,
+    is_export: bool,
     expired_hashes: Vec<[u8; 32]>,
     skipped: Vec<SkippedEntry>,
     warnings: Vec<SkippedEntry>,
@@ -58,11 +62,14 @@ impl<'a> Collector<'a> {
         Self {
             options,
             entries: EntrySet::default(),
+            withdrawn_entries: Vec::new(),
             exceptions: Vec::new(),
             important_rules: HashSet::new(),
             last_row: RowHashes::default(),
             may_be_empty: false,
             next_change_time: None,
+            next_start_time: None,
+            is_export: false,
             expired_hashes: Vec::new(),
             skipped: Vec::new(),
             warnings: Vec::new(),
@@ -125,6 +132,11 @@ impl<'a> Collector<'a> {
             let hashes = counts.into_iter().filter(is_withdrawn).map(|(hash, _)| hash).collect();
             self.entries.cancel_entries(&hashes);
         }
+        let expiry_times = list_expiry_times(&self.versions, |hash| self.entries.get_occurrence_count(hash));
+        if !self.withdrawn_entries.is_empty() {
+            self.entries.append_entries(std::mem::take(&mut self.withdrawn_entries));
+            self.entries.remove_duplicates(max_records).map_err(|reason| ImportError { file: None, reason })?;
+        }
         let exceptions = select_exceptions(&self.exceptions, &self.entries, &self.important_rules);
         self.retain_exclusive_hashes(&exceptions);
         let (changes, expressions) = self.entries.into_changes();
@@ -135,6 +147,9 @@ impl<'a> Collector<'a> {
             expressions,
             exceptions,
             next_change_time: self.next_change_time,
+            next_start_time: self.next_start_time,
+            expiry_times,
+            is_export: self.is_export,
             expired_hashes: self.expired_hashes,
             skipped: self.skipped,
             warnings: self.warnings,
@@ -325,7 +340,8 @@ impl<Item: Send + Sync + 'static> FileCollector<'_, '_, Item> {
         if self.summary.entry_count <= MAX_ERROR_TEXT_LINKS as u64 {
             self.first_sites.extend(buffer.first_sites);
         }
-        self.summary.entry_count += buffer.entries.len() as u64;
+        self.summary.entry_count += (buffer.entries.len() + buffer.withdrawn_entries.len()) as u64;
+        self.collector.withdrawn_entries.append(&mut buffer.withdrawn_entries);
         if !buffer.last_row.hashes.is_empty() {
             self.collector.last_row = buffer.last_row;
         }
@@ -347,6 +363,8 @@ impl<Item: Send + Sync + 'static> FileCollector<'_, '_, Item> {
         self.collector.may_be_empty |= buffer.may_be_empty;
         self.collector.next_change_time =
             self.collector.next_change_time.into_iter().chain(buffer.next_change_time).min();
+        self.collector.next_start_time = self.collector.next_start_time.into_iter().chain(buffer.next_start_time).min();
+        self.collector.is_export |= buffer.has_export_line;
         self.collector.expired_hashes.append(&mut buffer.expired_hashes);
         self.counts.rows += buffer.counts.rows;
         self.counts.skipped += buffer.counts.skipped;

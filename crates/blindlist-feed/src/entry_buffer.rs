@@ -32,6 +32,8 @@ pub(crate) struct RowHashes {
 #[derive(Default)]
 pub(crate) struct Fields<'a> {
     pub url: &'a str,
+    /// What `url` names, if it is an exact expression.
+    pub location: Option<Location>,
     pub operation: &'a str,
     /// The threat type that the entry states or its feed implies.
     pub threat_type: Option<ThreatType>,
@@ -66,6 +68,8 @@ pub(crate) struct EntryBuffer {
     /// The last position that [`Counts::rows`] includes.
     counted_position: Option<Position>,
     pub entries: Vec<Entry>,
+    /// The deletes that the withdrawals of an update stand for.
+    pub withdrawn_entries: Vec<Entry>,
     /// The sites of the first [`MAX_ERROR_TEXT_LINKS`] entries of a plain list.
     pub first_sites: Vec<String>,
     /// The first skipped entries: `max_skipped_samples`, and at least one for [`RefusalReason::NoValidEntry`].
@@ -79,6 +83,8 @@ pub(crate) struct EntryBuffer {
     pub cancellations: Cancellations,
     pub columns: Option<ColumnReport>,
     pub next_change_time: Option<SystemTime>,
+    pub next_start_time: Option<SystemTime>,
+    pub has_export_line: bool,
     pub expired_hashes: Vec<[u8; 32]>,
     /// Whether a row shows that the file is no failed download, even if it lists nothing.
     pub may_be_empty: bool,
@@ -95,6 +101,7 @@ impl EntryBuffer {
             position: Position::default(),
             counted_position: None,
             entries: Vec::new(),
+            withdrawn_entries: Vec::new(),
             first_sites: Vec::new(),
             skipped: Vec::new(),
             warnings: Vec::new(),
@@ -104,6 +111,8 @@ impl EntryBuffer {
             cancellations: Cancellations::default(),
             columns: None,
             next_change_time: None,
+            next_start_time: None,
+            has_export_line: false,
             expired_hashes: Vec::new(),
             may_be_empty: false,
             refusal: None,
@@ -222,7 +231,7 @@ impl EntryBuffer {
         if url_text.is_empty() {
             return Err(SkipReason::EmptyUrl);
         }
-        let location = parse_location(url_text)?;
+        let location = fields.location.clone().map_or_else(|| parse_location(url_text), Ok)?;
         let (threat_type, detail) = if operation == Some(Operation::Delete) {
             (None, "")
         } else {
@@ -256,20 +265,53 @@ impl EntryBuffer {
         if threat_type.is_some() && !self.options.allow_public_suffixes && covers_public_suffix(&location.url) {
             return Err(SkipReason::PublicSuffix);
         }
-        self.count_row();
         for (url, hash) in location.list_urls().zip(location.list_hashes()) {
-            self.record_row_hash(hash);
-            self.entries.push(Entry {
-                hash,
-                expression: url.as_entry_expression().into(),
-                file_index: self.file_index,
-                threat_type,
-                detail: detail.into(),
-                has_operation,
-                occurrence_count: 1,
-            });
+            self.push_entry((hash, url.as_entry_expression()), threat_type, detail, has_operation);
         }
         if threat_type.is_some() { location.check_wildcard_depth() } else { Ok(()) }
+    }
+
+    /// Adds an upsert without an expression.
+    pub fn add_bare_hash(&mut self, hash: [u8; 32], fields: &Fields<'_>) -> Result<(), SkipReason> {
+        self.push_entry(
+            (hash, ""),
+            Some(fields.threat_type.unwrap_or(ThreatType::Other)),
+            select_detail(fields)?,
+            false,
+        );
+        Ok(())
+    }
+
+    /// Makes the withdrawal of `location` a delete, which yields to any upsert that the import keeps. Fails
+    /// unless the file is an update.
+    pub fn add_withdrawal(&mut self, location: &Location) -> Result<(), SkipReason> {
+        if self.options.mode == ImportMode::Replace {
+            return Err(SkipReason::NotAThreat);
+        }
+        let first_index = self.entries.len();
+        self.add_entry(location, None, "", false)?;
+        self.withdrawn_entries.extend(self.entries.drain(first_index..));
+        Ok(())
+    }
+
+    fn push_entry(
+        &mut self,
+        (hash, expression): ([u8; 32], &str),
+        threat_type: Option<ThreatType>,
+        detail: &str,
+        has_operation: bool,
+    ) {
+        self.count_row();
+        self.record_row_hash(hash);
+        self.entries.push(Entry {
+            hash,
+            expression: expression.into(),
+            file_index: self.file_index,
+            threat_type,
+            detail: detail.into(),
+            has_operation,
+            occurrence_count: 1,
+        });
     }
 }
 

@@ -24,7 +24,7 @@ impl StatedException {
         let expressions = self.url.get_expressions();
         let covering_entries = expressions.iter().filter_map(|text| entries.find_entry(&hash_expression(text)));
         let mut covering_entries = covering_entries.filter(|entry| entry.threat_type.is_some()).peekable();
-        entries.find_entry(&self.hash).is_none()
+        entries.find_entry(&self.hash).is_none_or(|entry| entry.threat_type.is_none())
             && (self.is_standalone || covering_entries.peek().is_some())
             && covering_entries.all(|entry| {
                 entry.file_index == self.file_index && (self.is_important || !important_rules.contains(&entry.hash))

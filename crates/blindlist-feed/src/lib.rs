@@ -52,6 +52,9 @@ pub use url_lines::read_url_lines;
 /// Maximum size in bytes of one line, CSV record or JSON array element. A larger one refuses the import.
 pub const MAX_LINE_BYTES: usize = 16 << 20;
 
+/// Of a longer expression, the publisher stores and exports only this many bytes.
+pub const MAX_EXPRESSION_SIZE: usize = 16 << 10;
+
 /// Maximum ratio of decompressed to compressed size over several MiB of a gzip stream. Lists stay far below it.
 pub const MAX_COMPRESSION_RATIO: u64 = 150;
 
@@ -78,6 +81,9 @@ pub struct ImportOptions {
     pub settings: FeedSettings,
     /// Imports entries that cover a whole public suffix, such as `co.uk/`, instead of skipping them. Default: `false`.
     pub allow_public_suffixes: bool,
+    /// Imports a line of `export --urls` whose URL is missing or shortened by its hash. Default: `false`, because no rule
+    /// for URLs applies to a hash.
+    pub allow_bare_hashes: bool,
     /// Accepts a file that has neither entries nor unreadable lines, and as a whole list no unsupported ones either.
     /// Default: `false`, because a failed download looks
     /// the same. With either value a trailer may state 0 entries, and an update may be an empty JSON array.
@@ -98,6 +104,7 @@ impl ImportOptions {
             max_records,
             settings: FeedSettings::default(),
             allow_public_suffixes: false,
+            allow_bare_hashes: false,
             allow_empty: false,
             max_file_bytes: DEFAULT_MAX_FILE_BYTES,
             max_skipped_samples: 1000,

@@ -67,10 +67,16 @@ pub struct Import {
     pub changes: Vec<Change>,
     /// The canonical expression of the change at the same index.
     pub expressions: Vec<Box<str>>,
-    /// The exceptions that only entries of their own file cover, in ascending hash order. None has the hash of a change.
+    /// The exceptions that only entries of their own file cover, in ascending hash order. None has the hash of an upsert.
     pub exceptions: Vec<Exception>,
     /// The earliest time after [`now`](crate::ImportOptions::now) at which an indicator starts or ceases to be valid.
     pub next_change_time: Option<SystemTime>,
+    /// The earliest one at which an indicator starts to be valid.
+    pub next_start_time: Option<SystemTime>,
+    /// When each upsert that only indicators with an end list ceases to be valid, in Unix seconds and in ascending hash order.
+    pub expiry_times: Vec<([u8; 32], u64)>,
+    /// Whether a line comes from `export --urls`.
+    pub is_export: bool,
     /// The entries of the indicators that have ceased to be valid, in ascending order. Another one may still list them.
     pub expired_hashes: Vec<[u8; 32]>,
     /// The first skipped entries, in input order, at most `max_skipped_samples`.

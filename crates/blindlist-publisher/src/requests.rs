@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use blindlist_api::publisher_api::{
     AllowResult, Command, PublicationResult, PublishReport, Request, RequestHeader, Response, RollbackResult,
-    SourcesStatus,
+    SourcesStatus, decode_expiry_times,
 };
 use blindlist_server::RequestMode;
 use blindlist_sources::{
@@ -51,8 +51,17 @@ impl RequestHandler {
             Request::Publish(header, changes, _, state) if header.replace && header.rollback => {
                 self.restore_version(header, changes, state, context)
             }
-            Request::Publish(header, changes, expressions, _) => {
-                self.publish_changes(header, changes, expressions, context)
+            Request::Publish(header, changes, expressions, state) => {
+                let expiry_times = decode_expiry_times(&state.unwrap_or_default());
+                expiry_times.map_err(|error| Failure::Refused(format!("invalid expiry times: {error}"))).and_then(
+                    |times| {
+                        self.publish_changes(
+                            header,
+                            Contents::new(changes, expressions)?.with_expiry_times(times),
+                            context,
+                        )
+                    },
+                )
             }
             Request::Command(command) => self.run_command(command, context),
         }
@@ -61,13 +70,16 @@ impl RequestHandler {
     fn publish_changes(
         &self,
         header: RequestHeader,
-        changes: Vec<Change>,
-        expressions: Vec<Box<str>>,
+        contents: Contents,
         context: EditContext,
     ) -> Result<Value, Failure> {
-        let (guard, contents) = (header.guard.unwrap_or_default(), Contents::new(changes, expressions)?);
+        let guard = header.guard.unwrap_or_default();
         let options = ManualOptions {
-            mode: if header.replace { ManualMode::Replace } else { ManualMode::Update },
+            mode: match (header.replace, header.export) {
+                (true, true) => ManualMode::ReplaceWithExport,
+                (true, false) => ManualMode::Replace,
+                (false, _) => ManualMode::Update,
+            },
             hold_popular_sites: header.hold_popular_sites,
             has_feed_directory: self.has_feed_directory,
             size_overrides: select_overrides(guard.accept_size, guard.size_overrides),
@@ -107,7 +119,7 @@ impl RequestHandler {
         Ok(match command {
             Command::Allow { urls, dry_run, lifetime_seconds } => {
                 let arguments = urls.clone();
-                let (report, not_listed) = self
+                let (report, details) = self
                     .editor
                     .edit_list(create_context(dry_run), move |sources| sources.allow_urls(&urls, lifetime_seconds))?;
                 self.watcher.refresh_decisions(false);
@@ -116,7 +128,7 @@ impl RequestHandler {
                 let search_error = search.as_ref().err().map(Failure::to_string);
                 let SearchResult { entries, unsearchable_count } = search.unwrap_or_default();
                 let still_listed = entries.into_iter().filter_map(|entry| entry.provenance.url).collect();
-                json!(AllowResult { report, not_listed, still_listed, unsearchable_count, search_error })
+                json!(AllowResult { report, details, still_listed, unsearchable_count, search_error })
             }
             Command::Disallow { urls, dry_run } => {
                 json!(self.edit_list(create_context(dry_run), move |sources| sources.disallow_urls(&urls))?)

@@ -5,10 +5,21 @@ use std::collections::BTreeMap;
 use blindlist_feed::Location;
 use blindlist_table::Metadata;
 use blindlist_url::{CanonicalUrl, hash_expression};
+use serde::{Deserialize, Serialize};
 
 use crate::catalog::Catalog;
 use crate::rewrite::{Effect, Resolver, Scope, list_expressions};
 use crate::{Hash, HeldEntry, HoldCause, SourceError, Sources, Update, parse_argument};
+
+/// The arguments of `allow` that have less effect than a person may expect.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct AllowReport {
+    /// The expressions that were not listed before.
+    pub not_listed: Vec<String>,
+    /// Those that an earlier `allow` keeps on the allowlist beyond the requested time.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub allowed_longer: Vec<String>,
+}
 
 /// Returns the other entries that a person takes for `expression`: with `www.`, and with or without a closing slash.
 fn list_variants(expression: &str) -> [String; 3] {
@@ -76,19 +87,22 @@ impl Sources<'_> {
 
     /// Adds URLs to the allowlist, for `lifetime_seconds` or for good. A URL that is there for longer stays that long.
     ///
-    /// Fails if an entry that no exception cancels would still list one of them. Also
-    /// returns the expressions that are not listed anyway.
+    /// Fails if an entry that no exception cancels would still list one of them.
     pub fn allow_urls(
         &self,
         arguments: &[String],
         lifetime_seconds: Option<u64>,
-    ) -> Result<(Update, Vec<String>), SourceError> {
+    ) -> Result<(Update, AllowReport), SourceError> {
         let locations = arguments.iter().map(|url| parse_entry(url)).collect::<Result<Vec<_>, _>>()?;
         let urls: Vec<_> = locations.iter().flat_map(Location::list_urls).collect();
         let mut catalog = self.catalog.clone();
         let mut hashes: Vec<_> = urls.iter().map(|url| hash_expression(url.as_entry_expression())).collect();
+        let (expiry_time, mut report) = (self.compute_expiry_time(lifetime_seconds), AllowReport::default());
         for (url, hash) in urls.iter().zip(&hashes) {
-            catalog.add_allowed_url(*hash, url.get_entry_expression(), self.compute_expiry_time(lifetime_seconds));
+            catalog.add_allowed_url(*hash, url.get_entry_expression(), expiry_time);
+            if catalog.expiry.allowlist.get(hash).copied() != expiry_time {
+                report.allowed_longer.push(url.get_entry_expression());
+            }
             let is_uncancelled = |parent: &String| !url.is_entry_cancelled(parent, url.as_entry_expression());
             for parent in url.get_expressions().into_iter().filter(is_uncancelled) {
                 catalog.requested_expressions.entry(*hash).or_default().insert(parent);
@@ -98,7 +112,6 @@ impl Sources<'_> {
             let hash = hash_expression(expression);
             self.is_listed(&hash) && !catalog.allowlist.contains_key(&hash)
         };
-        let mut not_listed = Vec::new();
         for (location, argument) in locations.iter().zip(arguments) {
             let expression = location.url.get_entry_expression();
             let is_uncancelled = |url: &CanonicalUrl, parent: &String| {
@@ -125,13 +138,13 @@ impl Sources<'_> {
                 return Err(SourceError::ListedVariant { expression, variant });
             }
             if !expressions.iter().any(stays_listed) {
-                not_listed.push(expression);
+                report.not_listed.push(expression);
             }
         }
         // The cause of a hold may change.
         hashes.extend(catalog.held.keys());
         hashes.sort_unstable();
-        Ok((self.rewrite_entries(&catalog, &hashes, Scope::Items, |_, _, _| Effect::Changed)?, not_listed))
+        Ok((self.rewrite_entries(&catalog, &hashes, Scope::Items, |_, _, _| Effect::Changed)?, report))
     }
 
     /// Undoes [`allow_urls`](Self::allow_urls). For a URL that is not allowlisted, ends its manual or temporary delete,

@@ -48,6 +48,8 @@ pub struct Contents {
     /// Distinct, in ascending hash order.
     pub(crate) entries: Vec<StatedEntry>,
     pub(crate) exceptions: BTreeSet<String>,
+    /// When published records end, in Unix seconds and in ascending hash order.
+    pub(crate) expiry_times: Vec<(Hash, u64)>,
 }
 
 impl From<Import> for Contents {
@@ -55,6 +57,7 @@ impl From<Import> for Contents {
         Self {
             entries: import.changes.par_iter().zip(import.expressions).map(convert_change).collect(),
             exceptions: import.exceptions.into_iter().map(|exception| exception.expression.into()).collect(),
+            expiry_times: import.expiry_times,
         }
     }
 }
@@ -91,7 +94,13 @@ impl Contents {
         entries.dedup_by_key(|entry| entry.hash);
         let exception_hashes: BTreeSet<_> = exceptions.iter().map(|expression| hash_expression(expression)).collect();
         entries.retain(|entry| entry.value.is_none() || !exception_hashes.contains(&entry.hash));
-        Ok(Self { entries, exceptions })
+        Ok(Self { entries, exceptions, expiry_times: Vec::new() })
+    }
+
+    /// Makes the record of each hash of `expiry_times` end at its time, in Unix seconds.
+    pub fn with_expiry_times(self, mut expiry_times: Vec<(Hash, u64)>) -> Self {
+        expiry_times.par_sort_unstable();
+        Self { expiry_times, ..self }
     }
 
     /// Returns a digest that depends neither on the format nor on the order of a file.
@@ -104,6 +113,11 @@ impl Contents {
         self.exceptions.iter().for_each(|expression| _ = hasher.update(&hash_expression(expression)));
         hasher.finalize().into()
     }
+}
+
+/// Returns the time of `hash` among the sorted `expiry_times`.
+pub(crate) fn find_expiry_time(expiry_times: &[(Hash, u64)], hash: &Hash) -> Option<u64> {
+    expiry_times.binary_search_by(|(other, _)| other.cmp(hash)).ok().map(|index| expiry_times[index].1)
 }
 
 /// Returns the element of the sorted `entries` that has `hash`.

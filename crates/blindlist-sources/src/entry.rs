@@ -3,7 +3,7 @@
 use std::borrow::Cow;
 use std::ops::Range;
 
-use blindlist_feed::get_specificity;
+use blindlist_feed::{MAX_EXPRESSION_SIZE, get_specificity};
 use blindlist_table::{MAX_DETAIL_SIZE, Record, ThreatType};
 use serde::de::Error;
 use serde::{Deserialize, Deserializer, Serialize};
@@ -16,9 +16,6 @@ use crate::{Hash, SourceError};
 /// A longer detail that equals that of the entry's record is stored only in the table. That halves the replicated bytes
 /// of such an entry, and costs a table lookup whenever it is decoded.
 const MAX_REPEATED_DETAIL_SIZE: usize = 32;
-
-/// Of a longer expression only this many bytes are stored.
-const MAX_EXPRESSION_SIZE: usize = 16 << 10;
 
 /// A value with a header starts with this bit and the flags below, and then 0. That is a padded integer, and so starts
 /// no encoding of listings.

@@ -42,7 +42,7 @@ mod statements;
 
 use blindlist_feed::{Location, SkipReason, parse_location};
 
-pub use allowlist::list_exempt_hashes;
+pub use allowlist::{AllowReport, list_exempt_hashes};
 pub use audit::{AuditEvent, AuditNote};
 pub use catalog::{HeldEntry, HoldCause};
 pub use contents::Contents;

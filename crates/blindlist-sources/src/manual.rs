@@ -8,7 +8,7 @@ use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
 use crate::catalog::{Catalog, SourceId};
-use crate::contents::{StatedEntry, find_stated_entry};
+use crate::contents::{StatedEntry, find_expiry_time, find_stated_entry};
 use crate::entry::{Entry, Header};
 use crate::exceptions::create_exception;
 use crate::reserved_keys::is_reserved_key;
@@ -75,7 +75,7 @@ impl Sources<'_> {
         contents: Contents,
         options: &ManualOptions,
     ) -> Result<(Update, Omissions), SourceError> {
-        let Contents { mut entries, exceptions } = contents;
+        let Contents { mut entries, exceptions, expiry_times } = contents;
         if entries.iter().rev().take_while(|entry| is_reserved_key(&entry.hash)).any(|entry| entry.value.is_some()) {
             return Err(SourceError::ReservedHash);
         }
@@ -92,7 +92,7 @@ impl Sources<'_> {
         };
         let mut catalog = self.catalog.clone();
         catalog.replace_exceptions(&exceptions, is_replaced, expiry_time);
-        catalog.schedule_expiry(expiry_time);
+        catalog.schedule_expiry(expiry_times.iter().map(|(_, time)| *time).chain(expiry_time).min());
         if is_replacement {
             add_deletes(&mut entries, self.list_hashes());
             catalog.has_replacement = true;
@@ -108,11 +108,12 @@ impl Sources<'_> {
             }
             let value = stated.first().and_then(|stated| stated.value.clone());
             entry.statements.is_approved |= value.is_some() && !options.hold_popular_sites;
+            let expiry_time = find_expiry_time(&expiry_times, hash).into_iter().chain(expiry_time).min();
             let is_unchanged = || self.get_record(hash) == value.as_ref().map(|value| value.to_record(hash));
             match options.mode {
                 ManualMode::Update => entry.statements.apply_update(value, expiry_time, has_feeds),
                 ManualMode::ReplaceWithExport if is_unchanged() => entry.statements.apply_unchanged_export(),
-                _ => entry.statements.apply_replacement(value, !entry.listings.is_empty()),
+                _ => entry.statements.apply_replacement(value, expiry_time, !entry.listings.is_empty()),
             }
             Effect::Changed
         })?;
@@ -184,7 +185,9 @@ pub fn create_first_list(contents: Contents, mut is_included: impl FnMut(&Hash) 
         let Some(record) = stated.to_record() else { continue };
         let mut entry = Entry { header: Header::new(&stated.expression), ..Entry::default() };
         entry.header.first_listed = Some(unix_seconds);
-        entry.statements.decision = Decision::new(Origin::Unattributed, stated.value);
+        let expiry_time = find_expiry_time(&contents.expiry_times, &stated.hash);
+        entry.statements.replace_decision(Decision::new(Origin::Unattributed, stated.value), expiry_time);
+        catalog.schedule_expiry(expiry_time);
         let value = entry.encode(Origin::Unattributed, Some(&record));
         if !value.is_empty() {
             write_metadata_entry(&mut update.metadata_changes, &stated.hash, &value);

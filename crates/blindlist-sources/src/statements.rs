@@ -62,7 +62,7 @@ impl Decision {
     }
 }
 
-/// The end of a decision of `publish --update --expires-in`.
+/// The end of a decision of `publish --update --expires-in`, or of a published indicator.
 #[derive(Clone, PartialEq, Eq)]
 pub(crate) struct Expiry {
     /// In Unix seconds.
@@ -159,12 +159,18 @@ impl Statements {
         self.is_delete_retained = false;
     }
 
-    /// Applies a replacement of the whole list, which has `value` for this entry. A delete that agrees with it stays.
-    pub fn apply_replacement(&mut self, value: Option<RecordValue>, has_listings: bool) {
+    /// Applies a replacement of the whole list, which has `value` for this entry until `expiry_time`. A delete that
+    /// agrees with it stays, and a record of a feed or of an update has no expiry time.
+    pub fn apply_replacement(&mut self, value: Option<RecordValue>, expiry_time: Option<u64>, has_listings: bool) {
         if value.is_some() {
-            let origin = self.get_permanent().get_record_origin().filter(|origin| *origin == Origin::Update);
-            let origin = origin.or((!has_listings).then_some(Origin::Replacement));
-            return self.replace_decision(origin.map(|origin| Decision::new(origin, value)).unwrap_or_default(), None);
+            if self.get_permanent().get_record_origin() == Some(Origin::Update) {
+                return self.replace_decision(Decision::new(Origin::Update, value), None);
+            }
+            self.replace_decision(Decision::default(), None);
+            if !has_listings {
+                self.replace_decision(Decision::new(Origin::Replacement, value), expiry_time);
+            }
+            return;
         }
         if !self.decision.has_base_delete() {
             self.end_expiring_decision();

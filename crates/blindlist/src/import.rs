@@ -39,6 +39,7 @@ impl ImportArguments {
         let mut options = ImportOptions::new(mode, max_records);
         options.settings = self.settings.clone();
         options.allow_public_suffixes = self.allow_public_suffixes;
+        options.allow_bare_hashes = true;
         options
     }
 
@@ -124,9 +125,9 @@ pub fn import_with_progress(paths: &[PathBuf], options: &ImportOptions) -> Resul
             print_progress(format_args!("{}", escape_text(&format!("{}: {columns}", file.file.display()))));
         }
     }
-    if let Some(time) = import.next_change_time {
+    if let Some(time) = import.next_start_time {
         print_progress(format_args!(
-            "warning: an indicator starts or ceases to be valid at {}; publish the file again then, or watch it as a feed",
+            "warning: an indicator starts to be valid at {}; publish the file again then, or watch it as a feed",
             humantime::format_rfc3339_seconds(time)
         ));
     }

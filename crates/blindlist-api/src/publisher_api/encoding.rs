@@ -49,6 +49,23 @@ pub fn read_request(reader: &mut impl BufRead, max_change_count: u64) -> io::Res
     Ok((Request::Publish(header, changes, expressions, state), note))
 }
 
+/// Encodes when records end: the hash of each, and then its time in Unix seconds (8 bytes, little-endian).
+pub fn encode_expiry_times(expiry_times: &[([u8; 32], u64)]) -> Vec<u8> {
+    expiry_times.iter().flat_map(|(hash, time)| hash.iter().copied().chain(time.to_le_bytes())).collect()
+}
+
+/// Inverts [`encode_expiry_times`].
+pub fn decode_expiry_times(mut bytes: &[u8]) -> io::Result<Vec<([u8; 32], u64)>> {
+    let mut expiry_times = Vec::new();
+    while !bytes.is_empty() {
+        let (mut hash, mut time) = ([0; 32], [0; 8]);
+        bytes.read_exact(&mut hash)?;
+        bytes.read_exact(&mut time)?;
+        expiry_times.push((hash, u64::from_le_bytes(time)));
+    }
+    Ok(expiry_times)
+}
+
 fn read_section(reader: &mut impl Read, size: u64) -> io::Result<Vec<u8>> {
     let mut bytes = Vec::with_capacity(size.min(1 << 16) as usize);
     if reader.take(size).read_to_end(&mut bytes)? as u64 != size {

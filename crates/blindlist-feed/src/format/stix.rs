@@ -2,7 +2,7 @@
 
 mod pattern;
 
-use std::time::SystemTime;
+use std::time::{SystemTime, UNIX_EPOCH};
 
 use blindlist_url::hash_expression;
 use serde::Deserialize;
@@ -79,23 +79,27 @@ pub(super) fn add_object(
     }
     let first_index = buffer.entries.len();
     let result = exclusion.map_or_else(|| add_indicator(&object, buffer), Err);
-    if let Some(id) = &object.id {
-        let rank = (object.revoked == Some(true), parse_time(&object.modified).ok().flatten());
-        let hashes = buffer.entries[first_index..].iter().map(|entry| entry.hash).collect();
-        buffer.cancellations.versions.push(IndicatorVersion { id: hash_expression(id), rank, hashes });
-    }
+    let end = parse_time(&object.valid_until).ok().flatten().and_then(|end| end.duration_since(UNIX_EPOCH).ok());
+    buffer.cancellations.versions.push(IndicatorVersion {
+        id: hash_expression(object.id.as_deref().unwrap_or(text)),
+        rank: (object.revoked == Some(true), parse_time(&object.modified).ok().flatten()),
+        hashes: buffer.entries[first_index..].iter().map(|entry| entry.hash).collect(),
+        expiry_time: end.map_or(u64::MAX, |end| end.as_secs()),
+    });
     result
 }
 
 fn add_indicator(indicator: &StixObject, buffer: &mut EntryBuffer) -> Result<(), SkipReason> {
     let labels = || indicator.indicator_types.iter().chain(&indicator.labels).flatten();
+    let is_stix_pattern = indicator.pattern_type.as_deref().is_none_or(|name| name == "stix");
+    let values = indicator.pattern.as_deref().filter(|_| is_stix_pattern).and_then(pattern::list_values);
     if indicator.revoked == Some(true) || labels().any(|label| is_withdrawal(label)) {
         buffer.may_be_empty = true;
-        return Err(SkipReason::NotAThreat);
+        let locations = values.iter().flat_map(|(values, _)| values).filter_map(|url| parse_location(url).ok());
+        let withdrawn_count = locations.filter(|location| buffer.add_withdrawal(location).is_ok()).count();
+        return if withdrawn_count > 0 { Ok(()) } else { Err(SkipReason::NotAThreat) };
     }
-    let is_stix_pattern = indicator.pattern_type.as_deref().is_none_or(|name| name == "stix");
-    let pattern = indicator.pattern.as_deref().filter(|_| is_stix_pattern).ok_or(SkipReason::UnsupportedPattern)?;
-    let (values, has_other_alternative) = pattern::list_values(pattern).ok_or(SkipReason::UnsupportedPattern)?;
+    let (values, has_other_alternative) = values.ok_or(SkipReason::UnsupportedPattern)?;
     if values.is_empty() {
         return Err(SkipReason::UnsupportedIndicator);
     }
@@ -103,6 +107,7 @@ fn add_indicator(indicator: &StixObject, buffer: &mut EntryBuffer) -> Result<(),
         (parse_time(&indicator.valid_from)?, parse_time(&indicator.valid_until)?, buffer.options.now);
     let future_times = [start, end].into_iter().flatten().filter(|time| *time > now);
     buffer.next_change_time = future_times.chain(buffer.next_change_time).min();
+    buffer.next_start_time = start.filter(|time| *time > now).into_iter().chain(buffer.next_start_time).min();
     let has_expired = end.is_some_and(|end| end <= now);
     for location in values.iter().filter(|_| has_expired).filter_map(|url| parse_location(trim_padding(url)).ok()) {
         buffer.expired_hashes.extend(location.list_hashes());

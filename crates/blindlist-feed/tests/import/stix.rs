@@ -193,3 +193,30 @@ fn highest_version_of_an_indicator_in_any_file_applies_unless_another_source_lis
         assert_expressions(&import, &["fixed.test/", "plain.test/", "twice.test/"]);
     }
 }
+
+#[test]
+fn entry_expires_with_the_last_current_indicator_that_lists_it() {
+    let [july, august] = ["2026-07-01T00:00:00Z", "2026-08-01T00:00:00Z"];
+    let objects = [
+        create_indicator("two.test", json!({"valid_until": august, "id": "indicator--1"})),
+        create_indicator("two.test", json!({"valid_until": july})),
+        create_indicator("permanent.test", json!({"valid_until": july, "id": "indicator--2"})),
+        create_indicator("permanent.test", json!({})),
+        create_indicator("revised.test", json!({})),
+        create_indicator("revised.test", json!({"valid_until": july, "modified": "2026-02-01T00:00:00Z"})),
+    ];
+    let mut expected = [("two.test/", august), ("revised.test/", july)].map(|(expression, time)| {
+        (hash_expression(expression), parse_time(time).duration_since(SystemTime::UNIX_EPOCH).unwrap().as_secs())
+    });
+    expected.sort();
+    let import = import_at(&objects, parse_time(NOW));
+    assert_eq!((import.expiry_times, import.next_start_time), (expected.into(), None));
+}
+
+#[test]
+fn revoked_indicator_of_an_update_is_a_delete() {
+    let files = [json!({}), json!({"revoked": true})].map(|members| create_indicator("a.test", members).to_string());
+    let readers = files.iter().map(|file| ("feed", file.as_bytes()));
+    let import = import_readers(readers, &create_options(ImportMode::Update), &|_| {}).unwrap();
+    assert_eq!(import.changes, [Change::Delete(hash_expression("a.test/"))]);
+}

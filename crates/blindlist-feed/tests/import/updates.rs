@@ -142,3 +142,44 @@ fn explicit_upsert_overrides_a_more_specific_entry() {
         [create_upsert("a.test/", ThreatType::Other, "")]
     );
 }
+
+#[test]
+fn withdrawn_row_of_an_update_is_a_delete() {
+    for rows in ["a.test,false positive\n", "a.test,phishing\na.test,false positive\n"] {
+        let import = import_update(&format!("url,status\n{rows}")).unwrap();
+        assert_eq!(import.changes, [Change::Delete(hash_expression("a.test/"))], "rows={rows:?}");
+    }
+}
+
+#[test]
+fn update_keeps_both_the_delete_and_the_exception_of_a_url() {
+    let update = "{\"op\":\"delete\",\"url\":\"a.test\"}\n{\"op\":\"upsert\",\"url\":\"a.test\",\"exception\":true}\n";
+    let import = import_update(update).unwrap();
+    assert_eq!((import.changes, import.exceptions.len()), (vec![Change::Delete(hash_expression("a.test/"))], 1));
+}
+
+fn format_export_line(expression: &str, url: Option<&str>) -> String {
+    let hash = hex::encode(hash_expression(expression));
+    format!("{}\n", serde_json::json!({"hash": hash, "threat_type": "malware", "url": url, "sources": ["publish"]}))
+}
+
+#[test]
+fn exported_url_is_verbatim_unless_a_person_has_edited_it() {
+    for expression in ["203.0.113.5/64", "a.test/*", "a.test/kit*login", "a.test/[.]x"] {
+        let import = import_list(format_export_line(expression, Some(expression)));
+        assert_expressions(&import, &[expression]);
+        assert!(import.is_export);
+    }
+    assert_expressions(&import_list(format_export_line("a.test/", Some("https://b.test"))), &["b.test/"]);
+}
+
+#[test]
+fn exported_hash_without_a_url_needs_allow_bare_hashes() {
+    let long_expression = format!("a.test/{}", "x".repeat(blindlist_feed::MAX_EXPRESSION_SIZE));
+    let options = ImportOptions { allow_bare_hashes: true, ..create_options(ImportMode::Replace) };
+    for url in [None, Some(&long_expression[..blindlist_feed::MAX_EXPRESSION_SIZE])] {
+        let import = import_with_options(format_export_line(&long_expression, url), &options).unwrap();
+        assert_eq!(import.changes, [create_upsert(&long_expression, ThreatType::Malware, "")]);
+    }
+    assert!(matches!(get_refusal(format_export_line("a.test/", None)), RefusalReason::NoValidEntry { .. }));
+}

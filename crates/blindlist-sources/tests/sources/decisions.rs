@@ -214,3 +214,26 @@ fn permanent_exception_outlasts_the_expiring_one_before_it() {
     publisher.advance_clock(DAY);
     assert!(publisher.has_exception("ok.v.example/"));
 }
+
+#[test]
+fn published_indicator_ends_at_its_valid_until_unless_another_source_lists_it() {
+    let valid_until = humantime::format_rfc3339_seconds(std::time::SystemTime::now() + DAY / 2).to_string();
+    let format_indicator = |host: &str, valid_until: Option<&str>| {
+        let pattern = format!("[domain-name:value = '{host}']");
+        format!("{}\n", serde_json::json!({"type": "indicator", "pattern": pattern, "valid_until": valid_until}))
+    };
+    let indicators =
+        ["ended.example", "feed.example", "pinned.example"].map(|host| format_indicator(host, Some(&valid_until)));
+    let contents = indicators.concat() + &format_indicator("permanent.example", None);
+    for mode in [None, Some(ManualMode::Replace), Some(ManualMode::Update)] {
+        let publisher = if mode.is_none() { Publisher::with_first_list(&contents) } else { Publisher::new() };
+        publisher.update_feed("feed", "feed.example\n");
+        publisher.publish_text("pinned.example\n", create_options(ManualMode::Update)).unwrap();
+        if let Some(mode) = mode {
+            publisher.publish_text(&contents, create_options(mode)).unwrap();
+        }
+        assert_eq!(publisher.list_records().len(), 4, "mode={mode:?}");
+        publisher.advance_clock(DAY);
+        publisher.expect_list("feed.example\npinned.example\npermanent.example\n");
+    }
+}

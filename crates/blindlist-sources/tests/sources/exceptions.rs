@@ -148,3 +148,27 @@ fn feed_with_too_many_exceptions_is_refused_alone() {
     assert!(publisher.get_fault("large").contains("exceptions; the limit"), "{}", publisher.get_fault("large"));
     publisher.expect_list("a.example\n");
 }
+
+#[test]
+fn delete_and_exception_of_one_update_unlist_the_entry_of_a_feed() {
+    let (publisher, hash) = (Publisher::new(), hash_expression(EXCEPTION));
+    publisher.publish_text("v.example\n", create_options(ManualMode::Replace)).unwrap();
+    publisher.update_feed("feed", format!("{EXCEPTION}\n"));
+    let changes = vec![Change::Delete(hash), Change::Upsert(create_exception(hash))];
+    let (contents, options) =
+        (Contents::new(changes, vec![EXCEPTION.into(); 2]).unwrap(), create_options(ManualMode::Update));
+    publisher.edit_list(move |sources| Ok(sources.publish_manually(contents, &options)?.0)).unwrap();
+    assert!(publisher.has_exception(EXCEPTION));
+}
+
+#[test]
+fn export_does_not_publish_the_exception_of_the_allowlist() {
+    let publisher = Publisher::new();
+    publisher.publish_text("v.example\n", create_options(ManualMode::Replace)).unwrap();
+    publisher.allow_urls(&[EXCEPTION]).unwrap();
+    publisher
+        .publish_text("||v.example^\n@@||v.example/help/\n", create_options(ManualMode::ReplaceWithExport))
+        .unwrap();
+    publisher.disallow_url(EXCEPTION).unwrap();
+    publisher.expect_list("v.example\n");
+}

@@ -296,7 +296,7 @@ impl Publisher {
     pub fn allow_urls(&self, urls: &[&str]) -> Result<Vec<String>, String> {
         let urls: Vec<_> = urls.iter().map(|&url| url.to_owned()).collect();
         let result = self.editor.edit_list(EditContext::default(), move |sources| sources.allow_urls(&urls, None));
-        result.map(|(_, not_listed)| not_listed).map_err(|failure| failure.to_string())
+        result.map(|(_, report)| report.not_listed).map_err(|failure| failure.to_string())
     }
 
     pub fn get_version(&self) -> Version {

@@ -44,10 +44,15 @@ pub fn run(Arguments { write, remove, list, ignore_hash_entries, expires_in, url
     let command = Command::Allow { urls, dry_run, lifetime_seconds: expires_in.map(|duration| duration.as_secs()) };
     let send = || send_audited_command::<AllowResult>(&client.socket, &command, &note, client.timeout);
     let summary = client.write_version(dry_run, send, |result| result.report)?;
-    for expression in &summary.result.not_listed {
+    for expression in &summary.result.details.not_listed {
         print_progress(format_args!(
             "warning: {expression} was not listed. The allowlist does not affect entries for its subdomains or paths; \
              if a URL is blocked, pass that URL"
+        ));
+    }
+    for expression in &summary.result.details.allowed_longer {
+        print_progress(format_args!(
+            "warning: an earlier `allow` of {expression} lasts longer, and stays; to shorten it, run `allow --remove` first"
         ));
     }
     print_json(&summary)?;

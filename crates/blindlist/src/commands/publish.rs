@@ -4,9 +4,11 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::Duration;
 
-use anyhow::Result;
-use blindlist_api::publisher_api::{GuardInput, Publication, PublicationResult, RequestHeader, send_publication};
-use blindlist_feed::{FileSummary, ImportMode, SkippedEntry};
+use anyhow::{Result, bail};
+use blindlist_api::publisher_api::{
+    GuardInput, Publication, PublicationResult, RequestHeader, encode_expiry_times, send_publication,
+};
+use blindlist_feed::{FileSummary, ImportMode, SkipReason, SkippedEntry};
 use blindlist_sources::{HoldCause, Omissions, SizeOverrides, create_exception};
 use blindlist_table::Change;
 use serde::Serialize;
@@ -120,6 +122,15 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
     let mut options = arguments.import.create_options(mode, client.read_table_size()?.max_records);
     options.allow_empty = arguments.allow_empty;
     let mut import = import_with_progress(&arguments.files, &options)?;
+    let is_export = import.is_export && !arguments.update;
+    let is_lost = |entry: &&SkippedEntry| !matches!(entry.reason, SkipReason::RowFilter | SkipReason::NotAThreat);
+    if let Some(entry) = import.skipped.iter().find(is_lost).filter(|_| is_export) {
+        bail!(
+            "{}; the list would lose that record of an export, so correct or remove the line",
+            escape_text(&entry.to_string())
+        );
+    }
+    let state = encode_expiry_times(&import.expiry_times);
     let guard = GuardInput {
         accept_size: false,
         size_overrides: arguments.size.get_overrides(),
@@ -132,6 +143,8 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
     }
     let header = RequestHeader {
         replace: !arguments.update,
+        export: is_export,
+        state_size: (!state.is_empty()).then_some(state.len() as u64),
         expressions: true,
         lifetime_seconds: arguments.expires_in.map(|duration| duration.as_secs()),
         guard: Some(guard),
@@ -152,7 +165,7 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
         audit_note: Some(&note),
         changes: &import.changes,
         expressions: &import.expressions,
-        state: &[],
+        state: &state,
     };
     let send = || send_publication::<PublicationResult>(&client.socket, &publication, client.timeout);
     let summary = client.write_version(header.dry_run, send, |result| result.report)?;

@@ -1,10 +1,12 @@
 //! Turns one CSV record or JSON object into an entry.
 
+mod export_line;
 mod location;
 
 use std::borrow::Cow;
 use std::collections::BTreeSet;
 
+use self::export_line::{ExportedEntry, read_export_line};
 use super::vocabulary::{IndicatorType, Keyword, Verdict, is_withdrawal, parse_flag, parse_threat_type};
 use super::{CONTAINER_VALUES, Cell, Column, ColumnLayout, Role, meets_condition};
 use crate::cancellations::Ambiguity;
@@ -13,7 +15,7 @@ use crate::error::{quote_name, quote_names};
 use crate::format::object::Parent;
 use crate::location::{contains_any, parse_location, trim_padding};
 use crate::settings::SettingHint;
-use crate::{ConflictWinner, FeedFormat, ImportMode, Preset, RefusalReason, SkipReason};
+use crate::{ConflictWinner, FeedFormat, ImportMode, Location, Preset, RefusalReason, SkipReason};
 
 /// Why a row has no entry.
 enum RowError {
@@ -176,31 +178,51 @@ impl ColumnLayout {
             }
             return Err(SkipReason::RowFilter.into());
         }
+        let exported = self.is_list_format.then(|| read_export_line(cells, row.get_value(Role::Url))).flatten();
+        buffer.has_export_line |= exported.is_some();
+        let is_upsert = verdict == Verdict::Threat && !row.is_exception() && row.get_value(Role::Operation).is_empty();
+        let exact_location = match exported {
+            Some(ExportedEntry::Hash(hash)) if is_upsert && buffer.options.allow_bare_hashes => {
+                let (threat_type, detail) =
+                    (parse_threat_type(row.get_value(Role::ThreatType)), row.get_value(Role::Detail));
+                return Ok(buffer.add_bare_hash(hash, &Fields { threat_type, detail, ..Fields::default() })?);
+            }
+            Some(ExportedEntry::Expression(location)) => Some(*location),
+            _ => None,
+        };
         let text = self.select_location(row)?;
+        let read_location = || exact_location.clone().map_or_else(|| parse_location(&text), Ok);
         if self.format == FeedFormat::Csv && !text.is_ascii() && text.contains('\u{fffd}') {
             return Err(SkipReason::InvalidUtf8.into());
         }
         // The status of a delete gives its reason.
         if !(is_selected && row.get_value(Role::Operation).eq_ignore_ascii_case("delete")) {
             if verdict > Verdict::Threat {
-                return Err(self.withdraw_row(&text, verdict, buffer).into());
+                return Ok(self.withdraw_row(read_location, verdict, buffer)?);
             } else if let Some((name, value)) = row.undeclared_cell {
                 let is_type = row.get_value(Role::Type) == value;
                 parse_location(&text)
                     .map_err(|reason| if is_type { SkipReason::UnsupportedIndicator } else { reason })?;
                 return Err(self.describe_undeclared_value(name, value));
             } else if row.is_exception() {
-                return Ok(buffer.add_exception_row(&parse_location(&text)?)?);
+                return Ok(buffer.add_exception_row(&read_location()?)?);
             }
         }
-        Ok(self.list_row(&text, row, buffer)?)
+        Ok(self.list_row(&text, exact_location, row, buffer)?)
     }
 
-    fn list_row(&self, text: &str, row: &Row<'_>, buffer: &mut EntryBuffer) -> Result<(), SkipReason> {
+    fn list_row(
+        &self,
+        text: &str,
+        location: Option<Location>,
+        row: &Row<'_>,
+        buffer: &mut EntryBuffer,
+    ) -> Result<(), SkipReason> {
         let threat_type = parse_threat_type(row.get_value(Role::ThreatType));
         let first_index = buffer.entries.len();
         let result = buffer.add_fields(&Fields {
             url: text,
+            location,
             operation: row.get_value(Role::Operation),
             threat_type: threat_type.or(self.export.and_then(|export| export.threat_type)),
             detail: row.get_value(Role::Detail),
@@ -215,21 +237,23 @@ impl ColumnLayout {
         result
     }
 
-    /// Returns the reason with which the row is skipped.
-    fn withdraw_row(&self, text: &str, verdict: Verdict, buffer: &mut EntryBuffer) -> SkipReason {
-        if verdict > Verdict::Inactive {
-            let location = match parse_location(text) {
-                Ok(location) => location,
-                Err(reason) => return reason,
-            };
-            buffer.cancellations.add_withdrawals(location.list_hashes(), buffer.position);
-            if self.has_time_column && self.settings.conflict_winner.is_none() {
-                buffer.add_ambiguity(&location, Ambiguity::UnorderedWithdrawal);
-            }
+    fn withdraw_row(
+        &self,
+        read_location: impl Fn() -> Result<Location, SkipReason>,
+        verdict: Verdict,
+        buffer: &mut EntryBuffer,
+    ) -> Result<(), SkipReason> {
+        if verdict == Verdict::Inactive {
+            return Err(SkipReason::NotAThreat);
+        }
+        let location = read_location()?;
+        buffer.cancellations.add_withdrawals(location.list_hashes(), buffer.position);
+        if self.has_time_column && self.settings.conflict_winner.is_none() {
+            buffer.add_ambiguity(&location, Ambiguity::UnorderedWithdrawal);
         }
         // In an update this is a delete under a misnamed `op` column, which deletes nothing.
         let is_delete = verdict == Verdict::Removal && buffer.options.mode == ImportMode::Update;
-        if is_delete { SkipReason::InvalidOperation } else { SkipReason::NotAThreat }
+        if is_delete { Err(SkipReason::InvalidOperation) } else { buffer.add_withdrawal(&location) }
     }
 
     fn describe_undeclared_value(&self, name: &str, value: &str) -> RowError {
