@@ -1,12 +1,17 @@
 // The connections to the local agent, through its native messaging host.
 
 import { CheckQueue } from "./check-queue.js";
+import { recordMatches } from "./false-matches.js";
 
-const HOST_NAME = "org.blindlist.agent";
+/** A user's registration can hide the first with one that no longer works. The second is always the installed host. */
+const HOST_NAMES = ["org.blindlist.agent", "org.blindlist.installed"];
 const HEARTBEAT_INTERVAL_MS = 1000;
-/** During an outage the agent may queue a check for minutes. One without a match ends after this many responses. */
-const MAX_OUTAGE_HEARTBEATS = 3;
+/** During an outage the agent may queue a check for minutes. One without a match holds its request for this long. */
+const OUTAGE_TIMEOUT_MS = 2000;
 const RECONNECT_INTERVAL_MS = 5000;
+/** After the loss of an agent, checks wait this long for its restart, which systemd begins after 5 s. */
+const RESTART_TIMEOUT_MS = 15_000;
+const RESTART_POLL_INTERVAL_MS = 500;
 /** The agent refuses a longer URL. */
 const MAX_URL_LENGTH = 2 * 1024 * 1024;
 
@@ -17,18 +22,29 @@ const [MAX_BATCH_LENGTH, MAX_BATCHED_URL_LENGTH] = [128, 8192];
 
 /** @type {AgentStatus} */
 const UNAVAILABLE_STATUS = { protection: { state: "off", cause: "agent_unavailable" } };
-/** @type {Set<(status: AgentStatus) => void>} Each is called at every change of the protection or the version. */
+/** @type {Set<(status: AgentStatus) => void>} Each is called at every change of the protection, the version or the prefilter. */
 export const statusListeners = new Set();
 
 /** @param {string} code @param {string} [cause] @returns {Verdict} */
 const createRefusal = (code, cause) => ({ status: "refused", code, reason: `${code}: ${cause}` });
 
+/** Returns what a later verdict keeps of the agent's `suspected`. @param {Verdict} [verdict] */
+const getSuspicion = (verdict) =>
+  verdict && { suspected: true, threat_type: verdict.threat_type, filter_matches: verdict.filter_matches };
+
+/** @type {ReturnType<typeof setTimeout> | undefined} Set while the restart of a lost agent is expected. */
+let restartTimer;
+
 class Connection {
   /** @type {chrome.runtime.Port | undefined} */
   #port;
+  /** @type {string[]} Why each of the first `HOST_NAMES` has reached no agent. The port is that of the next. */
+  #hostErrors = [];
+  /** Whether the port stays closed until the next attempt to reach a restarting agent. */
+  #isRetryScheduled = false;
   /** @type {ReturnType<typeof setInterval> | undefined} */
   #heartbeatTimer;
-  /** @type {Map<number, Check>} The checks at the agent, by ID. */
+  /** @type {Map<number, Check>} The checks at the agent, or that the next port sends, by ID. */
   #checks = new Map();
   #queue = new CheckQueue();
   /** @type {object[]} */
@@ -36,10 +52,7 @@ class Connection {
   /** @type {ReturnType<typeof setTimeout> | undefined} Set while the previous batch has no response. */
   #batchTimer;
   #nextId = 0;
-  /** @type {number | undefined} Set while a heartbeat is unanswered: the checks with a lower ID precede it. */
-  #heartbeatId;
-  /** The highest ID of an event. The agent reads in order, so it has started every check with a lower one. */
-  #maxEventId = -1;
+  #isHeartbeatUnanswered = false;
   /** @type {Verdict | undefined} Set from the relay's `silence` until the agent's next event. */
   #silenceRefusal;
   /** Whether the relay has reached the agent's socket. */
@@ -57,29 +70,33 @@ class Connection {
     if (this.isForNavigations) statusListeners.forEach((listener) => listener(status));
   }
 
+  /** @returns {void} */
   openPort() {
-    if (this.#port) return this.#port;
-    const port = (this.#port = chrome.runtime.connectNative(HOST_NAME));
+    if (this.#port || this.#isRetryScheduled) return;
+    try {
+      this.#port = chrome.runtime.connectNative(HOST_NAMES[this.#hostErrors.length]);
+    } catch (error) {
+      return this.#handleLoss(String(error));
+    }
+    const port = this.#port;
     port.onMessage.addListener((/** @type {AgentEvent[]} */ events) => {
       events.forEach((event) => this.#handleEvent(event));
       this.#flushBatch();
     });
     port.onDisconnect.addListener(() => this.#handleLoss(chrome.runtime.lastError?.message ?? "the port closed"));
     this.requestStatus();
-    return port;
+    // A failure to post can replace the port, and the next one sends all of these.
+    this.#checks.forEach(({ url, caller }, id) => this.#port === port && this.#postMessage({ id, url, caller }));
   }
 
   requestStatus() {
-    this.#postMessage({ command: "watch_status" });
+    this.#postMessage({ command: "watch_status", reports_waits: true });
   }
 
-  /** @param {{ id?: number, url?: string, caller?: string, command?: string }} message */
+  /** @param {{ id?: number, url?: string, caller?: string, command?: string, reports_waits?: boolean }} message */
   #postMessage(message) {
-    try {
-      this.openPort();
-    } catch (error) {
-      return this.#handleLoss(String(error));
-    }
+    // A new port starts with a request for the status and with every check.
+    if (!this.#port) return this.openPort();
     const isFull =
       this.#batch.push(message) === MAX_BATCH_LENGTH || (message.url?.length ?? 0) > MAX_BATCHED_URL_LENGTH;
     if (isFull || this.#batchTimer === undefined) this.#flushBatch();
@@ -106,6 +123,7 @@ class Connection {
   #sendChecks() {
     for (let check; (check = this.#queue.takeCheck());) {
       const id = this.#nextId++;
+      check.isOverdue = false;
       this.#checks.set(id, check);
       this.#heartbeatTimer ??= setInterval(() => this.#sendHeartbeat(), HEARTBEAT_INTERVAL_MS);
       this.#postMessage({ id, url: check.url, caller: check.caller });
@@ -128,29 +146,43 @@ class Connection {
     this.#sendChecks();
   }
 
-  /** The relay times the response. A page can starve the browser, so no time that is measured here decides a check. */
+  /** The relay times the response, since a page can starve the browser. */
   #sendHeartbeat() {
     if (this.#checks.size === 0) return void (this.#heartbeatTimer = void clearInterval(this.#heartbeatTimer));
-    if (this.#heartbeatId !== undefined) return;
-    this.#heartbeatId = this.#nextId;
-    // A status can be unsolicited. The refusal of this invalid URL has an ID, so it advances `#maxEventId`.
-    if (this.#status.protection.state !== "protected") this.#postMessage({ id: this.#nextId++, url: "" });
+    if (this.#isHeartbeatUnanswered) return;
+    this.#isHeartbeatUnanswered = true;
     this.requestStatus();
   }
 
-  /** Counts a heartbeat for each check that precedes it and that the agent has started. @param {AgentStatus} status */
+  /** @param {AgentStatus} status */
   #handleStatus(status) {
-    const [{ protection }, endId] = [status, Math.min(this.#heartbeatId ?? 0, this.#maxEventId)];
-    this.#heartbeatId = undefined;
+    this.#isHeartbeatUnanswered = false;
     this.#reportStatus((this.#status = status));
-    if (protection.state === "protected") return;
-    const hasBacklog = this.#queue.listChecks().length > 0;
-    for (const [id, check] of this.#checks) {
-      if (id >= endId || check.verdict || ++check.heartbeatCount <= MAX_OUTAGE_HEARTBEATS) continue;
-      check.resolve({ ...createRefusal("timeout", protection.cause), protection });
-      // Its lookups would fill the agent's cache, but the unsent checks would wait for them.
-      if (hasBacklog) this.#postMessage({ command: "cancel", id });
+    this.#checks.forEach((check, id) => this.#reportTimeout(id, check));
+  }
+
+  /** Only the agent's `waiting`, which states that the URL is not suspected, starts the timeout. @param {number} id @param {Check} check */
+  #startTimeout(id, check) {
+    const handleTimeout = () => {
+      if (!this.#checks.has(id)) return;
+      check.isOverdue = true;
+      this.#reportTimeout(id, check);
+    };
+    setTimeout(handleTimeout, OUTAGE_TIMEOUT_MS);
+  }
+
+  /** Releases the request of an overdue check during an outage. A check with `onUpdate` continues. @param {number} id @param {Check} check */
+  #reportTimeout(id, check) {
+    const { protection } = this.#status;
+    if (!check.isOverdue || check.verdict || protection.state === "protected") return;
+    const refusal = { ...createRefusal("outage", protection.cause), protection };
+    if (check.onUpdate) {
+      check.isOverdue = false;
+      return check.onUpdate({ ...refusal, isPending: true });
     }
+    check.resolve(refusal);
+    // Its lookups would fill the agent's cache, but the unsent checks would wait for them.
+    if (this.#queue.hasChecks()) this.#postMessage({ command: "cancel", id });
   }
 
   /** A check with `onUpdate` stays pending, and continues if the agent resumes. @param {string} cause */
@@ -161,7 +193,7 @@ class Connection {
       const { verdict, onUpdate } = check;
       if (verdict?.status === "listed") continue;
       if (!onUpdate) this.#finishCheck(check, refusal);
-      else onUpdate({ ...refusal, isPending: true, suspected: Boolean(verdict), threat_type: verdict?.threat_type });
+      else onUpdate({ ...getSuspicion(verdict), ...refusal, isPending: true });
     }
     this.#queue.removeChecks(({ onUpdate }) => !onUpdate);
   }
@@ -178,18 +210,18 @@ class Connection {
     this.#silenceRefusal = undefined;
     if (event.event === "hello") return void (this.#lookupTimeMs = event.lookup_time_ms);
     if (event.event === "status") return this.#handleStatus(event);
-    this.#maxEventId = Math.max(this.#maxEventId, event.id);
     const check = this.#checks.get(event.id);
     if (!check) return;
     if (event.event === "result") return this.#handleResult(event.id, check, event);
+    if (event.event === "waiting") return this.#startTimeout(event.id, check);
     if (check.verdict?.status === "listed") return;
-    const { version, expression, threat_type } = event;
+    const { version, expression, threat_type, filter_matches } = event;
     if (expression && threat_type) {
       check.verdict = { status: "listed", version, matches: [{ expression, threat_type }] };
       check.resolve(check.verdict);
     } else {
       const lookup = { endTimeMs: Date.now() + this.#lookupTimeMs, durationMs: this.#lookupTimeMs };
-      check.verdict = { status: "suspected", threat_type, lookup, isPending: true };
+      check.verdict = { status: "suspected", threat_type, filter_matches, lookup, isPending: true };
     }
     check.onUpdate?.(check.verdict);
   }
@@ -197,6 +229,7 @@ class Connection {
   /** @param {number} id @param {Check} check @param {Verdict} result */
   #handleResult(id, check, result) {
     this.#checks.delete(id);
+    recordMatches(result);
     const hasOverflowed = result.code === "queue_full" && this.#status.protection.state === "protected";
     if (this.#queue.releaseCheck(check, hasOverflowed)) this.#finishCheck(check, result);
     this.#sendChecks();
@@ -206,20 +239,36 @@ class Connection {
   #finishCheck({ verdict, resolve, onUpdate }, result) {
     // A verified decision is final, and the result only adds its detail.
     if (verdict?.status === "listed") return void (result.status === "listed" && onUpdate?.(result));
-    const suspected = Boolean(verdict ?? result.suspected);
-    resolve({ threat_type: verdict?.threat_type, ...result, suspected, protection: this.#status.protection });
+    resolve({ ...getSuspicion(verdict), ...result, protection: this.#status.protection });
   }
 
   /** Without a relay or a socket no agent is running, which no page can cause. @param {string} cause */
   #handleLoss(cause) {
-    const code = this.#isConnected ? "connection_lost" : "agent_unavailable";
+    const wasConnected = this.#isConnected;
     this.#port?.disconnect();
-    [this.#batch, this.#isConnected] = [[], false];
-    this.#port = this.#heartbeatId = this.#silenceRefusal = undefined;
+    [this.#batch, this.#isConnected, this.#isHeartbeatUnanswered] = [[], false, false];
+    this.#port = this.#silenceRefusal = undefined;
+    if (!wasConnected && this.#hostErrors.push(cause) < HOST_NAMES.length) return this.openPort();
+    const [hostError] = this.#hostErrors.splice(0);
     this.#reportStatus((this.#status = UNAVAILABLE_STATUS));
-    this.#listChecks().forEach((check) => this.#finishCheck(check, createRefusal(code, cause)));
+    if (wasConnected) {
+      clearTimeout(restartTimer);
+      restartTimer = setTimeout(() => (restartTimer = undefined), RESTART_TIMEOUT_MS);
+    } else if (restartTimer !== undefined && this.#checks.size > 0) return this.#scheduleRetry();
+    const refusal = wasConnected
+      ? createRefusal("connection_lost", cause)
+      : createRefusal("agent_unavailable", hostError);
+    this.#listChecks().forEach((check) => this.#finishCheck(check, refusal));
     this.#checks.clear();
     this.#queue = new CheckQueue();
+  }
+
+  #scheduleRetry() {
+    this.#isRetryScheduled = true;
+    setTimeout(() => {
+      this.#isRetryScheduled = false;
+      this.openPort();
+    }, RESTART_POLL_INTERVAL_MS);
   }
 }
 
@@ -247,9 +296,7 @@ export function checkUrl(url, { name, isNavigation }, onUpdate = undefined, tabI
   // A URL that is cut here still exceeds the limit.
   url = url.replace(/^ws/, "http").slice(0, MAX_URL_LENGTH + 1);
   const connection = isNavigation ? navigationConnection : resourceConnection;
-  return new Promise((resolve) =>
-    connection.submitCheck({ url, caller: name, tabId, resolve, onUpdate, heartbeatCount: 0 }),
-  );
+  return new Promise((resolve) => connection.submitCheck({ url, caller: name, tabId, resolve, onUpdate }));
 }
 
 /** @returns {Promise<AgentStatus>} */

@@ -4,6 +4,9 @@ import { IS_FIREFOX } from "./warnings.js";
 
 export const UNKNOWN_SOURCE_PREFIX = "#request-";
 
+/** That of the user's own navigations. */
+export const USER_CALLER = { name: "#browser", isNavigation: true };
+
 /** @type {Map<number, string>} The host of each tab's top-level document. */
 const topLevelHosts = new Map();
 
@@ -24,6 +27,11 @@ export const hostsLoaded = chrome.tabs
 chrome.webNavigation.onCommitted.addListener(({ tabId, frameId, url }) => frameId === 0 && setTopLevelUrl(tabId, url));
 chrome.tabs.onRemoved.addListener((tabId) => topLevelHosts.delete(tabId));
 
+/** Chromium also reports a prefetch as "main_frame", but with a `documentId`. @param {RequestDetails} request */
+export function isNavigation({ type, tabId, documentId, documentLifecycle }) {
+  return type === "main_frame" && tabId >= 0 && !documentId && documentLifecycle !== "prerender";
+}
+
 /**
  * Frames and workers get no caller of their own, since one page could then occupy all of the agent's.
  * @param {RequestDetails} request @param {boolean} isNavigation @returns {Caller}
@@ -36,9 +44,12 @@ export function getCaller({ requestId, tabId, frameId, initiator, originUrl, doc
     return { name: UNKNOWN_SOURCE_PREFIX + requestId, isNavigation };
   if (isNavigation) {
     const isByUser = source === undefined || /^(chrome|moz-extension)/.test(source);
-    return { name: isByUser ? "#browser" : (tabHost ?? sourceHost ?? "#opaque"), isNavigation };
+    return isByUser ? USER_CALLER : { name: tabHost ?? sourceHost ?? "#opaque", isNavigation };
   }
   // The first requests of a document can precede the event of its commit.
   const isTopLevelSource = tabId < 0 ? [...topLevelHosts.values()].includes(sourceHost ?? "") : frameId === 0;
-  return { name: (isTopLevelSource ? sourceHost : undefined) ?? tabHost ?? "#background" };
+  return isTopLevelSource && sourceHost ? { name: sourceHost } : getFrameCaller(tabId);
 }
+
+/** @param {number} tabId @returns {Caller} */
+export const getFrameCaller = (tabId) => ({ name: topLevelHosts.get(tabId) ?? "#background" });

@@ -4,7 +4,10 @@
 const CAPACITY = 1000;
 /** The URL length that costs as much as a request, since JSON can double it. */
 const URL_LENGTH_PER_UNIT = 8192;
-/** A caller's sent checks cost at most the free capacity divided by this, which admits the longest URL. */
+/** Each of the agent's 64 callers may have sent checks of this cost, however many the others have. */
+const MIN_SHARE = 3;
+const RESERVED_CAPACITY = 200;
+/** Beyond that they cost at most the free, unreserved capacity divided by this, which admits the longest URL. */
 const SHARE_DIVISOR = 3;
 
 /** @param {Check} check */
@@ -35,7 +38,8 @@ export class CheckQueue {
     for (const [name, caller] of this.#callers) {
       const check = caller.unsent[0];
       if (!check && caller.sentCost === 0) this.#callers.delete(name);
-      if (!check || SHARE_DIVISOR * (caller.sentCost + getCost(check)) > this.#freeCapacity) continue;
+      const share = Math.max(MIN_SHARE, (this.#freeCapacity - RESERVED_CAPACITY) / SHARE_DIVISOR);
+      if (!check || getCost(check) > Math.min(share - caller.sentCost, this.#freeCapacity)) continue;
       caller.sentCost += getCost(check);
       this.#freeCapacity -= getCost(check);
       return caller.unsent.shift();
@@ -54,6 +58,10 @@ export class CheckQueue {
     if (isRepeated) caller.overflowed.push(check);
     else caller.unsent.unshift(...caller.overflowed.splice(0, 1));
     return !isRepeated;
+  }
+
+  hasChecks() {
+    return [...this.#callers.values()].some(({ unsent, overflowed }) => unsent.length + overflowed.length > 0);
   }
 
   listChecks() {

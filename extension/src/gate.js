@@ -1,9 +1,10 @@
 // Holds each request until its verdict. Chromium allows that only to an extension that a policy has installed.
 
 import { cancelChecks, checkUrl } from "./agent.js";
-import { UNKNOWN_SOURCE_PREFIX, getCaller, hostsLoaded } from "./callers.js";
+import { UNKNOWN_SOURCE_PREFIX, getCaller, hostsLoaded, isNavigation } from "./callers.js";
 import { hasException, isBlocked, policyLoaded } from "./policy.js";
 import { RecentMap } from "./recent-map.js";
+import { getRequestedUrl, measureHold, releaseAttempt, startAttempt, takeFallbackCaller } from "./upgrades.js";
 import { Warning, canShowWarning, findTab } from "./warnings.js";
 
 const urls = ["http://*/*", "https://*/*", "ws://*/*", "wss://*/*"];
@@ -14,36 +15,24 @@ const stateLoaded = Promise.all([policyLoaded, hostsLoaded]);
 /**
  * The recently released navigations and prefilter matches, by URL. A later check with that caller uses its cache.
  * An entry `isNew` until the first download from its URL.
- * @type {Map<string, { caller: Caller, isFalseMatch?: boolean, isAccepted?: boolean, isNew?: boolean }>}
+ * @type {Map<string, { caller: Caller, isAccepted?: boolean, isNew?: boolean }>}
  */
 export const releases = new RecentMap(256);
 /** @type {Map<string, string>} The URLs of the document requests that this worker has released, by request ID. */
 const releasedRequests = new RecentMap(256);
 /** @type {Map<string, Warning>} Those of the held navigations, by request ID. */
 const heldNavigations = new Map();
-
-/** @type {Map<number, string>} Each tab's latest navigation or redirect, before Chromium has upgraded it to HTTPS. */
-const requestedUrls = new RecentMap(256);
-
-/** Chromium also reports a prefetch as "main_frame", but with a `documentId`. @param {RequestDetails} request */
-function isNavigation({ type, tabId, documentId, documentLifecycle }) {
-  return type === "main_frame" && tabId >= 0 && !documentId && documentLifecycle !== "prerender";
-}
+/** @type {Map<number, number>} The tab that has opened each tab without a document. */
+const sourceTabIds = new RecentMap(256);
 
 /** @param {RequestDetails} request @param {Caller} caller @param {Verdict} [verdict] Absent after "Proceed". */
-function releaseRequest({ requestId, type, tabId, url }, caller, verdict) {
+function releaseRequest(request, caller, verdict) {
+  const { requestId, type, tabId, url } = request;
+  releaseAttempt(request);
   if (DOCUMENT_TYPES.includes(type)) releasedRequests.set(requestId, url);
   const isAccepted = hasException(tabId, url);
-  const isFalseMatch = verdict?.status === "not_listed" && verdict.suspected;
-  if (caller.isNavigation || isAccepted || isFalseMatch) {
-    // A verdict from the cache does not repeat that the prefilter has matched.
-    releases.set(url, {
-      caller,
-      isAccepted,
-      isNew: true,
-      isFalseMatch: isFalseMatch || releases.get(url)?.isFalseMatch,
-    });
-  }
+  if (caller.isNavigation || isAccepted || verdict?.filter_matches)
+    releases.set(url, { caller, isAccepted, isNew: true });
   return {};
 }
 
@@ -51,7 +40,9 @@ function releaseRequest({ requestId, type, tabId, url }, caller, verdict) {
 async function decideRequest(request, canRedirect) {
   await stateLoaded;
   const { requestId, tabId, url, method } = request;
-  const caller = getCaller(request, isNavigation(request));
+  const caller = (isNavigation(request) && takeFallbackCaller(request)) || getCaller(request, isNavigation(request));
+  const redirectUrl = caller.isNavigation && canRedirect && startAttempt(request, caller);
+  if (redirectUrl) return { redirectUrl };
   if (hasException(tabId, url)) return releaseRequest(request, caller);
   if (!caller.isNavigation) {
     const verdict = await checkUrl(url, caller, undefined, tabId);
@@ -62,17 +53,18 @@ async function decideRequest(request, canRedirect) {
     cancelChecks((check) => check.tabId === tabId && check.caller.startsWith(UNKNOWN_SOURCE_PREFIX));
   const warning = new Warning(tabId, { url, isSubmission: method !== "GET" });
   heldNavigations.set(requestId, warning);
-  const verdict = await warning.waitForVerdict(caller, (pendingVerdict) =>
+  const hold = warning.waitForVerdict(caller, (pendingVerdict) =>
     isBlocked(pendingVerdict, tabId, url, true) ? warning.openSeparateTab() : warning.stopWaiting(),
   );
+  const verdict = await measureHold(request, hold);
   heldNavigations.delete(requestId);
   if (!isBlocked(verdict, tabId, url, true)) {
     warning.closeSeparateTab();
     return releaseRequest(request, caller, verdict);
   }
   // Only the original URL can fall back to HTTP after "Proceed".
-  const httpUrl = url.replace(/^https/, "http");
-  if (requestedUrls.get(tabId) === httpUrl) warning.state.url = httpUrl;
+  warning.state.url = getRequestedUrl(request);
+  warning.state.sourceTabId = sourceTabIds.get(tabId);
   // A redirect cannot replace another page that the tab has opened meanwhile.
   const tab = canRedirect ? await findTab(tabId) : undefined;
   const isInPlace = tab && canShowWarning(tab);
@@ -105,6 +97,7 @@ chrome.webRequest.onErrorOccurred.addListener(({ requestId }) => heldNavigations
 
 /** One tab could otherwise visit many sites, and leave lookups in the queue share of each. @param {number} tabId */
 function abortRequests(tabId) {
+  sourceTabIds.delete(tabId);
   heldNavigations.forEach((warning) => warning.tabId === tabId && warning.abortWarning());
   cancelChecks((check) => check.tabId === tabId && check.verdict?.status === "suspected");
 }
@@ -114,14 +107,6 @@ chrome.tabs.onRemoved.addListener(abortRequests);
 chrome.webNavigation.onCommitted.addListener(
   ({ tabId, frameId, url }) => frameId === 0 && url !== "about:blank" && abortRequests(tabId),
 );
-chrome.webNavigation.onBeforeNavigate.addListener(
-  ({ tabId, frameId, url }) => frameId === 0 && requestedUrls.set(tabId, url),
-);
-// The upgrade is itself a redirect, to HTTPS.
-chrome.webRequest.onBeforeRedirect.addListener(
-  (request) => {
-    const { tabId, redirectUrl } = request;
-    if (isNavigation(request) && redirectUrl.startsWith("http:")) requestedUrls.set(tabId, redirectUrl);
-  },
-  { urls, types: ["main_frame"] },
+chrome.webNavigation.onCreatedNavigationTarget.addListener(({ tabId, sourceTabId }) =>
+  sourceTabIds.set(tabId, sourceTabId),
 );

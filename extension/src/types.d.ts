@@ -14,10 +14,12 @@ interface Verdict {
   matches?: Match[];
   code?: string;
   reason?: string;
-  /** Whether the check continues, as it does with `suspected`, and except for a subresource after `agent_timeout`. */
+  /** Whether the check continues, as it does with `suspected`, and except for a subresource after `agent_timeout` or `outage`. */
   isPending?: boolean;
   /** Whether the prefilter has matched. */
   suspected?: boolean;
+  /** The hashes of the expressions that it has matched, also in a verdict from the cache. */
+  filter_matches?: string[];
   /** The prefilter's threat type. */
   threat_type?: ThreatType;
   verified_threat_type?: ThreatType;
@@ -35,6 +37,7 @@ interface Protection {
 interface AgentStatus {
   protection: Protection;
   version?: number | null;
+  filter_version?: number | null;
   list_age_seconds?: number | null;
 }
 
@@ -42,7 +45,8 @@ type AgentEvent =
   | { event: "connected" }
   | { event: "hello"; lookup_time_ms: number }
   | ({ event: "status" } & AgentStatus)
-  | ({ event: "suspected"; id: number; version?: number } & Partial<Match>)
+  | ({ event: "suspected"; id: number; version?: number; filter_matches?: string[] } & Partial<Match>)
+  | { event: "waiting"; id: number }
   | ({ event: "result"; id: number } & Verdict)
   | { event: "error"; message: string }
   | { event: "silence"; message: string };
@@ -63,7 +67,8 @@ interface Check {
   onUpdate?: (verdict: Verdict) => void;
   /** The agent's latest `suspected` or verified decision. */
   verdict?: Verdict;
-  heartbeatCount: number;
+  /** Whether the agent's `waiting` is so old that an outage releases the request. */
+  isOverdue?: boolean;
 }
 
 /** What the warning page shows. */
@@ -72,6 +77,10 @@ interface WarningState {
   verdict: Verdict;
   /** The method of the blocked request was not GET, so "Proceed" cannot repeat it. */
   isSubmission?: boolean;
+  /** The tab that has opened the page's tab for this request. */
+  sourceTabId?: number;
+  /** The URL belongs to a private window, and must open in one. */
+  isPrivate?: boolean;
   /** The warning follows the history entry of the listed document. */
   followsDocument?: boolean;
   /** The user has already chosen "Go back". */
@@ -81,7 +90,9 @@ interface WarningState {
 }
 
 type PageMessage =
-  { type: "accept"; tabId: number; url: string; verdict: Verdict } | { type: "get_status"; tabId?: number };
+  | { type: "accept"; tabId: number; isForNextTab: boolean; url: string; verdict: Verdict }
+  | { type: "check"; url: string }
+  | { type: "get_status"; tabId?: number };
 
 /** Firefox has `originUrl` and `documentUrl` instead of `initiator`. */
 type RequestDetails = Omit<chrome.webRequest.OnBeforeRequestDetails, "requestBody"> & {

@@ -50,7 +50,7 @@ export function describeVerdict(verdict) {
     ];
   }
   if (suspected) return ["This site is probably dangerous", `${suspicion}, but no confirmation came.`];
-  if (code === "agent_timeout" || code === "connection_lost") {
+  if (code === "agent_timeout" || code === "connection_lost" || code === "stopped") {
     const remedy = isPending ? "It is checked when the agent answers. If this lasts" : "If this repeats";
     return ["The Blindlist agent did not answer", `The page may or may not be listed. ${remedy}, restart the agent.`];
   }

@@ -21,14 +21,13 @@ export const findTab = (tabId) =>
 /** Chromium shows no page of this extension in a private window. @param {chrome.tabs.Tab} tab */
 export const canShowWarning = (tab) => IS_FIREFOX || !tab.incognito;
 
-/** Opens `url` in front of the tab `tabId`. @param {string} url @param {number} tabId */
-async function openAdjacentTab(url, tabId) {
-  const tab = await findTab(tabId);
+/** Opens `url` in front of `tab`. @param {string} url @param {chrome.tabs.Tab | undefined} tab @param {boolean} isPrivate */
+async function openAdjacentTab(url, tab, isPrivate) {
   if (tab && canShowWarning(tab) && (await chrome.windows.get(tab.windowId)).type === "normal") {
-    const { windowId, index, active } = tab;
-    return chrome.tabs.create({ url, windowId, index: index + 1, active, openerTabId: tabId });
+    const { id, windowId, index, active } = tab;
+    return chrome.tabs.create({ url, windowId, index: index + 1, active, openerTabId: id });
   }
-  return (await chrome.windows.create({ url, incognito: IS_FIREFOX && Boolean(tab?.incognito) }))?.tabs?.[0];
+  return (await chrome.windows.create({ url, incognito: IS_FIREFOX && isPrivate }))?.tabs?.[0];
 }
 
 /** The warning about one URL in one tab. It shows nothing until `openSeparateTab` or `getPageUrl` is called. */
@@ -110,7 +109,10 @@ export class Warning {
     if (this.#separateTab || this.#isAborted) return this.#separateTab;
     separateWarnings.get(this.tabId)?.closeSeparateTab();
     separateWarnings.set(this.tabId, this);
-    return (this.#separateTab = openAdjacentTab(`${this.getPageUrl()}&separate`, this.tabId).catch(console.error));
+    const url = `${this.getPageUrl()}&separate`;
+    const openTab = (/** @type {chrome.tabs.Tab | undefined} */ tab) =>
+      openAdjacentTab(url, tab, (this.state.isPrivate ||= Boolean(tab?.incognito)));
+    return (this.#separateTab = findTab(this.tabId).then(openTab).catch(console.error));
   }
 
   /** The request has ended. */

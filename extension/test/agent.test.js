@@ -1,13 +1,14 @@
 // The connection to the agent, against a model of the agent and without a browser or a clock.
 
 import assert from "node:assert/strict";
-import { describe, it } from "node:test";
+import { afterEach, beforeEach, describe, it, mock } from "node:test";
 import { setImmediate as runPendingTasks } from "node:timers/promises";
 
 const [MAX_PENDING_CHECKS, MAX_PENDING_BYTES] = [1024, 16 << 20];
 let instanceIndex = 0;
 
-/** The relay and the agent. A URL with "listed" or "slow" waits for `finishLookups`, and any other is not listed. */
+/** The relay and the agent. A URL with "listed" or "slow" waits for `finishLookups`, and any other is not listed.
+ * One with "unread" waits for the prefilter meanwhile. */
 class AgentModel {
   protection = { state: "protected" };
   /** The number of waiting checks that one caller may have. */
@@ -16,10 +17,13 @@ class AgentModel {
   verdicts = new Map();
   /** The checks that wait for lookups, by ID. */
   pending = new Map();
+  /** The native messaging hosts that reach the agent. */
+  hostNames = ["org.blindlist.agent"];
+  #reportsWaits = false;
   #pendingByteCount = 0;
   #hasFinishedLookups = false;
   #requests = [];
-  #events = [{ event: "connected" }, { event: "hello", lookup_time_ms: 1000 }];
+  #events = [];
   #sendEvents;
   #sendHeartbeat;
 
@@ -28,9 +32,17 @@ class AgentModel {
     const port = {
       onMessage: { addListener: (listener) => (this.#sendEvents = listener) },
       onDisconnect: { addListener() {} },
+      disconnect() {},
       postMessage: (requests) => this.#requests.push(...requests),
     };
-    globalThis.chrome = { runtime: { connectNative: () => port } };
+    const connectNative = (name) => {
+      this.#requests = [];
+      this.#events = this.hostNames.includes(name)
+        ? [{ event: "connected" }, { event: "hello", lookup_time_ms: 1000 }]
+        : [{ event: "error", message: "the agent is not running" }];
+      return port;
+    };
+    globalThis.chrome = { runtime: { connectNative } };
     globalThis.setInterval = (callback) => void (this.#sendHeartbeat = callback);
     this.extension = await import(`../src/agent.js?${instanceIndex++}`);
     return this;
@@ -54,17 +66,24 @@ class AgentModel {
 
   async exchangeMessages() {
     do {
+      if (this.#events[0]?.event === "error") this.#requests = [];
       while (this.#requests.length > 0) this.#readRequest(this.#requests.shift());
       this.#sendEvents(this.#events.splice(0));
-    } while (this.#requests.length > 0);
+    } while (this.#requests.length + this.#events.length > 0);
     await runPendingTasks();
   }
 
   async runHeartbeats(count) {
     for (let index = 0; index < count; index++) {
+      mock.timers.tick(1000);
       this.#sendHeartbeat();
       await this.exchangeMessages();
     }
+  }
+
+  async stopAgent() {
+    [this.hostNames, this.#events] = [[], [{ event: "error", message: "the agent has closed the connection" }]];
+    await this.exchangeMessages();
   }
 
   async finishLookups() {
@@ -77,6 +96,7 @@ class AgentModel {
     const { command, id, url, caller } = request;
     assert.ok(this.pending.size < MAX_PENDING_CHECKS, `the agent stops reading at ${this.pending.size} checks`);
     assert.ok(this.#pendingByteCount < MAX_PENDING_BYTES, `the agent stops reading at ${this.#pendingByteCount} bytes`);
+    this.#reportsWaits ||= Boolean(request.reports_waits);
     if (command === "watch_status") return this.#events.push({ event: "status", protection: this.protection });
     if (command === "cancel") return this.pending.has(id) && this.#finishCheck(this.pending.get(id), "cancelled");
     if (this.#hasFinishedLookups || !/listed|slow/.test(url)) return this.#finishCheck(request);
@@ -84,7 +104,9 @@ class AgentModel {
     if (callerCheckCount >= this.queueCapacity) return this.#finishCheck(request, "queue_full");
     this.pending.set(id, request);
     this.#pendingByteCount += JSON.stringify(request).length;
+    if (url.includes("unread")) return;
     if (url.includes("listed")) this.#events.push({ event: "suspected", id });
+    else if (this.#reportsWaits) this.#events.push({ event: "waiting", id });
   }
 
   #finishCheck(request, code = undefined) {
@@ -95,9 +117,13 @@ class AgentModel {
 }
 
 describe("the connection to the agent", () => {
+  beforeEach(() => mock.timers.enable({ apis: ["setTimeout"] }));
+  afterEach(() => mock.timers.reset());
+
   for (const [callerCount, urlCount, padding] of [
     [1, 1200, ""],
     [15, 1200, ""],
+    [63, 300, ""],
     [4, 5, "\\".repeat(2_000_000)],
   ]) {
     it(`serves a page while ${callerCount} sites wait with ${urlCount} URLs, padded by ${padding.length}`, async () => {
@@ -147,9 +173,51 @@ describe("the connection to the agent", () => {
     agent.protection = { state: "degraded", cause: "lookups_failing" };
     await agent.checkUrls("site.test", "https://slow.test/", 1100);
     await agent.checkUrls("site.test", "https://listed.test/", 1);
+    await agent.checkUrls("site.test", "https://listed.test/unread/", 1);
     await agent.runHeartbeats(30);
-    assert.deepEqual([agent.countVerdicts("timeout"), agent.verdicts.size], [1100, 1100]);
+    assert.deepEqual([agent.countVerdicts("outage"), agent.verdicts.size], [1100, 1100]);
     await agent.finishLookups();
-    assert.equal(agent.countVerdicts("listed"), 1);
+    assert.equal(agent.countVerdicts("listed"), 2);
   });
+
+  it("continues the check of a document after its timeout, even with a backlog", async () => {
+    const [agent, updates] = [await new AgentModel().loadExtension(), []];
+    agent.protection = { state: "degraded", cause: "download_failed" };
+    const verdict = agent.extension.checkUrl("https://slow.test/", { name: "site.test" }, (update) =>
+      updates.push(update),
+    );
+    await agent.checkUrls("site.test", "https://slow.test/", 1100);
+    await agent.runHeartbeats(30);
+    assert.deepEqual(
+      updates.map(({ code, isPending }) => [code, isPending]),
+      [["outage", true]],
+    );
+    await agent.finishLookups();
+    assert.equal((await verdict).status, "not_listed");
+  });
+
+  it("uses the installed host if the user's registration reaches no agent", async () => {
+    const agent = await new AgentModel().loadExtension();
+    agent.hostNames = ["org.blindlist.installed"];
+    await agent.checkUrls("site.test", "https://listed.test/", 300);
+    await agent.finishLookups();
+    assert.equal(agent.countVerdicts("listed"), 300);
+  });
+
+  for (const [downSeconds, expected] of [
+    [14, "listed"],
+    [16, "agent_unavailable"],
+  ]) {
+    it(`ends checks as ${expected} if the agent returns after ${downSeconds} s`, async () => {
+      const agent = await new AgentModel().loadExtension();
+      await agent.checkUrls("site.test", "https://site.test/", 1);
+      await agent.stopAgent();
+      await agent.checkUrls("site.test", "https://listed.test/", 300);
+      await agent.runHeartbeats(downSeconds);
+      agent.hostNames = ["org.blindlist.agent"];
+      await agent.runHeartbeats(1);
+      await agent.finishLookups();
+      assert.equal(agent.countVerdicts(expected), 300);
+    });
+  }
 });

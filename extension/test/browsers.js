@@ -8,6 +8,7 @@ import { homedir } from "node:os";
 import { dirname, join } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
 import WebSocket from "ws";
+import { PUBLIC_KEY_HASH } from "./servers.js";
 import { waitUntil } from "./support.js";
 
 if (!process.env.BLINDLIST_ISOLATED)
@@ -90,8 +91,9 @@ export class Chromium extends Browser {
   startBrowser(extraArguments = ["about:blank"]) {
     const flags = [
       ...["--headless", "--no-sandbox", "--disable-gpu", "--no-first-run", "--password-store=basic"],
-      ...["--ignore-certificate-errors", "--no-proxy-server", "--enable-logging=stderr", "--window-size=1000,780"],
+      ...["--no-proxy-server", "--enable-logging=stderr", "--window-size=1000,780"],
       `--user-data-dir=${this.profileDirectory}`,
+      `--ignore-certificate-errors-spki-list=${PUBLIC_KEY_HASH}`,
       "--remote-debugging-port=9222",
       "--host-resolver-rules=MAP * 127.0.0.1",
     ];

@@ -15,6 +15,7 @@ import {
   cluster,
   createFalseMatchHost,
   createPageUrl,
+  embedFrame,
   evaluateInExtension,
   expectNoRequest,
   listFiles,
@@ -26,6 +27,7 @@ import {
   setUpSuite,
   site,
   submitForm,
+  waitForEmptyFrame,
   waitForNoWarning,
   waitForPage,
   waitForToolbar,
@@ -51,6 +53,13 @@ async function waitUntilReconnected() {
   await waitUntil("protection is on", async () => (await readProtectionState()) === "protected");
   const tabId = await openPage("http://ready.test/");
   await waitUntil("a request succeeds", () => browser.evaluateScript(tabId, `fetch("/data").then(({ ok }) => ok)`));
+}
+
+/** Calls `callback` with the worker's global object. `helperTabId` shows a page of the extension. */
+async function evaluateInBackground(helperTabId, callback) {
+  return IS_FIREFOX
+    ? browser.evaluateScript(helperTabId, `chrome.runtime.getBackgroundPage().then(${callback})`)
+    : browser.evaluateScript((await browser.findWorker()).targetId, `(${callback})(self)`);
 }
 
 function openPrivateWindow(url) {
@@ -120,10 +129,7 @@ describe("faults", () => {
 
   it("keeps the warning of a closed page whose replacement connects after the timeout", async () => {
     const helperTabId = await openPage(`${browser.extensionUrl}src/popup.html`);
-    const evaluateInWorker = async (callback) =>
-      IS_FIREFOX
-        ? browser.evaluateScript(helperTabId, `chrome.runtime.getBackgroundPage().then(${callback})`)
-        : browser.evaluateScript((await browser.findWorker()).targetId, `(${callback})(self)`);
+    const evaluateInWorker = (callback) => evaluateInBackground(helperTabId, callback);
     // The replacement does not commit, and this port stands for its page, which starts while the tab closes.
     const connectLate = `(tabId, change, { url }) => {
       const name = /\\?(.*)&separate$/.exec(url)?.[1];
@@ -143,6 +149,24 @@ describe("faults", () => {
     } finally {
       await evaluateInWorker("({ chrome: { tabs } }) => void (tabs.update = tabs.original)");
     }
+  });
+
+  it("keeps the tab and the history of a listed page whose replacement is too slow", async () => {
+    const helperTabId = await openPage(`${browser.extensionUrl}src/popup.html`);
+    const tabId = await openPage("https://site.test/");
+    await clickLink(tabId, "https://shared-host.test/");
+    await waitForPage(tabId, "https://shared-host.test/");
+    const dropNextUpdate =
+      "({ chrome: { tabs } }) => { const { update } = tabs; tabs.update = async () => void (tabs.update = update) }";
+    await evaluateInBackground(helperTabId, dropNextUpdate);
+    await runScript(tabId, "history.pushState(null, '', '/downloads/')");
+    const warning = await waitUntil("the warning is in the page's tab", async () => {
+      const warnings = await listWarnings();
+      return warnings.length === 1 && !warnings[0].url.endsWith("&separate") && warnings[0];
+    });
+    await waitForWarning("listed");
+    await runScript(warning.id, "history.go(-3)");
+    await waitForPage(warning.id, "https://site.test/");
   });
 
   async function expectServiceDuringFlood(script) {
@@ -268,7 +292,9 @@ describe("faults", () => {
     const tabId = await openPage("https://site.test/");
     const [url, protection] = ["https://site.test/queued", { state: "degraded", cause: "lookups_failing" }];
     proxy.mapEvent = (event) =>
-      event.url === url ? [] : [event.event === "status" ? { ...event, protection } : event];
+      event.url === url
+        ? [{ event: "waiting", id: event.id }]
+        : [event.event === "status" ? { ...event, protection } : event];
     try {
       await browser.evaluateScript(tabId, `void fetch("${url}")`);
       await waitUntil("the request arrives", () => site.findRequests("site.test/queued").length);
@@ -282,6 +308,107 @@ describe("faults", () => {
       await waitUntil("the extension has seen the loss", isDecided);
       await waitUntilChecking();
     }
+  });
+
+  /** Runs `body` while the agent appears degraded, and the verdicts of `phishing.test` wait for `sendVerdicts`. */
+  async function delayVerdictsDuring(hasReadPrefilter, body) {
+    const protection = { state: "degraded", cause: "download_failed" };
+    proxy.pauseLookups();
+    proxy.mapEvent = (event) => {
+      if (event.event === "suspected") return hasReadPrefilter ? [{ event: "waiting", id: event.id }] : [];
+      return [event.event === "status" ? { ...event, protection } : event];
+    };
+    await body(() => proxy.resumeLookups());
+  }
+
+  it("replaces a page and empties a frame whose verdicts follow their release in an outage", async () => {
+    const frameTabId = await openPage("https://site.test/");
+    await delayVerdictsDuring(true, async (sendVerdicts) => {
+      await embedFrame(frameTabId, `${LISTED_URL}frame`);
+      const tabId = await openPage(LISTED_URL);
+      await browser.closeTab(await waitForToolbar(LISTED_URL, "?", /could not be checked/));
+      sendVerdicts();
+      assert.equal(await waitForWarning("listed"), tabId);
+      await waitForEmptyFrame(frameTabId);
+    });
+  });
+
+  it("warns about a download whose verdict follows its release in an outage", () =>
+    delayVerdictsDuring(true, async (sendVerdicts) => {
+      await clickLink(await openPage("https://site.test/"), `${LISTED_URL}file.txt`);
+      await waitUntil("the file is saved", () => listFiles().includes("file.txt"));
+      sendVerdicts();
+      await waitForWarning("listed");
+    }));
+
+  it("holds a request in an outage until the agent has read the prefilter", () =>
+    delayVerdictsDuring(false, async (sendVerdicts) => {
+      await runScript(
+        await openPage("https://site.test/"),
+        `fetch("${LISTED_URL}data").catch(() => {}); open("${LISTED_URL}")`,
+      );
+      await sleep(7000);
+      sendVerdicts();
+      await waitForWarning("listed");
+      expectNoRequest("phishing.test");
+    }));
+
+  it("keeps the later pages of a false match whose next check is refused", async () => {
+    await waitUntilReconnected();
+    const host = createFalseMatchHost();
+    const tabId = await openPage(`https://${host}/0`);
+    for (const path of ["/1", "/2"]) {
+      await clickLink(tabId, path);
+      await waitForPage(tabId, `https://${host}${path}`);
+    }
+    const protection = { state: "degraded", cause: "operator_unreachable" };
+    const refusal = { status: "refused", code: "no_response", suspected: true };
+    proxy.mapEvent = (event) => [
+      { ...event, ...(event.url?.includes(host) && refusal), ...(event.protection && { protection }) },
+    ];
+    // The popup requests the status, whose change causes a check of every tab.
+    await browser.closeTab(await waitForToolbar(`https://${host}/2`, "?", /could not be checked/));
+    await runScript(tabId, "history.pushState(null, '', '/3')");
+    await browser.closeTab(await waitForToolbar(`https://${host}/3`, "?", /could not be checked/));
+    assert.deepEqual(await listWarnings(), []);
+  });
+
+  it("checks the open tabs again when only the prefilter is new", async () => {
+    await waitUntilReconnected();
+    const url = "https://site.test/open";
+    await openPage(url);
+    const countTabChecks = () => proxy.checks.filter((check) => check.url === url && check.caller === "#tabs").length;
+    const previousCount = countTabChecks();
+    proxy.mapEvent = (event) => [
+      event.event === "status" ? { ...event, filter_version: event.filter_version + 1 } : event,
+    ];
+    await waitUntil(
+      "the tab is checked",
+      async () => (await readProtectionState()) && countTabChecks() > previousCount,
+    );
+  });
+
+  it("holds requests while the agent restarts", async () => {
+    const [tabId, linkTabId] = [await openPage("https://site.test/"), await openPage("https://site.test/")];
+    const helperTabId = await openPage(`${browser.extensionUrl}src/warning.html`);
+    const fetchUrls = `Promise.all(["/data", "${LISTED_URL}"].map((url) => fetch(url).then(({ status }) => status, () => "blocked")))`;
+    proxy.stopServer();
+    try {
+      const readBadge = () => browser.evaluateScript(helperTabId, "chrome.action.getBadgeText({})");
+      await waitUntil("the extension has seen the loss", async () => (await readBadge()) === "off");
+      await browser.evaluateScript(tabId, `void setTimeout(() => (self.result = ${fetchUrls}), 1000)`);
+      await clickLink(linkTabId, LISTED_URL);
+      await sleep(3000);
+    } finally {
+      proxy.startServer();
+    }
+    await browser.closeTab(helperTabId);
+    await waitForWarning("listed");
+    assert.deepEqual(await waitUntil("the requests end", () => browser.evaluateScript(tabId, "self.result")), [
+      200,
+      "blocked",
+    ]);
+    expectNoRequest("phishing.test");
   });
 
   it("replaces a page that takes a listed URL while the agent hangs, when it answers", async () => {
@@ -432,6 +559,30 @@ describe("faults", () => {
       ),
       [true],
     );
+  });
+
+  it("proceeds privately to a page that was listed while it was open in a private window", async () => {
+    const url = "https://private.test/";
+    await openPrivateWindow(url);
+    await waitUntil("the page opens", () => site.findRequests("private.test").length);
+    await cluster.publishUrls("private.test/");
+    await waitUntil("the page is gone", async () => (await browser.listTabs()).every((tab) => tab.url !== url));
+    await clickButton(await waitForWarning("listed"), "proceed");
+    await waitForNoWarning();
+    const readStates = () =>
+      evaluateInExtension(`chrome.tabs.query({ url: "${url}" }).then((tabs) => tabs.map((tab) => tab.incognito))`);
+    await waitUntil("the page is private", async () => (assert.deepEqual(await readStates(), [true]), true));
+  });
+
+  it("uses the installed host if the user's registration is outdated", async () => {
+    await browser.stopBrowser();
+    // Chromium refuses this manifest, and in Firefox no agent has the socket.
+    const configPath = join(cluster.directory, "outdated.toml");
+    writeFile(configPath, 'client_file = "client.toml"\napi_socket = "outdated.sock"\n');
+    runBlindlist("extension", "register", "--config", configPath, "--extension-id", "a".repeat(32));
+    await browser.startBrowser([LISTED_URL]);
+    await waitForWarning("listed");
+    expectNoRequest("phishing.test");
   });
 
   it("uses the user's own registration, and ends with the uninstallation", async () => {

@@ -114,6 +114,20 @@ export async function submitForm(url) {
   return tabId;
 }
 
+/** Adds a frame at `url` that runs `script`, and waits for its load. */
+export async function embedFrame(tabId, url, script = "") {
+  const source = createScriptUrl(url, `${script}; setInterval(() => parent.postMessage(0, "*"), 50)`);
+  await runScript(
+    tabId,
+    `onmessage = () => (self.messageTime = Date.now()); document.body.innerHTML = '<iframe src="${source}"></iframe>'`,
+  );
+  await waitUntil("the frame runs", () => browser.evaluateScript(tabId, "self.messageTime"));
+}
+
+/** The timers of a tab in the background run once a second. */
+export const waitForEmptyFrame = (tabId) =>
+  waitUntil("the frame has stopped", () => browser.evaluateScript(tabId, "Date.now() - self.messageTime > 3000"));
+
 export async function listWarnings() {
   return (await browser.listTabs()).filter(({ url }) => url.startsWith(`${browser.extensionUrl}src/warning.html`));
 }
@@ -169,11 +183,11 @@ export async function waitForToolbar(url, expected, popupPattern) {
 const usedHosts = new Set();
 
 /** Returns a new unlisted host whose hash starts with the same 16 bits as that of `phishing.test`. */
-export function createFalseMatchHost() {
+export function createFalseMatchHost(prefix = "", suffix = "test") {
   const getPrefix = (host) => createHash("sha256").update(`${host}/`).digest().readUInt16BE();
   const expected = getPrefix("phishing.test");
   for (let index = 0; ; index++) {
-    const host = `collision-${usedHosts.size}-${index}.test`;
+    const host = `${prefix}collision-${usedHosts.size}-${index}.${suffix}`;
     if (getPrefix(host) === expected) return (usedHosts.add(host), host);
   }
 }

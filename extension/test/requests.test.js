@@ -23,7 +23,7 @@ import {
   waitForPage,
   waitForWarning,
 } from "./fixture.js";
-import { describe, it } from "./runner.js";
+import { describe, it, itFails } from "./runner.js";
 import { FILE_SIZE } from "./servers.js";
 import { waitUntil } from "./support.js";
 
@@ -143,6 +143,24 @@ describe("requests", () => {
         for (const prefix of prefixes.slice(1))
           await waitUntil(`${prefix}${name} is requested`, () => site.findRequests(prefix + name).length);
       }
+      expectNoRequest(LISTED);
+    });
+  }
+
+  for (const [name, createScript] of Object.entries({
+    "a payment method": (url) =>
+      `new PaymentRequest([{ supportedMethods: "${url}" }], { total: { label: "a", amount: { currency: "USD", value: "1" } } }).canMakePayment()`,
+    "an identity provider": (url) =>
+      `navigator.credentials.get({ identity: { providers: [{ configURL: "${url}", clientId: "a" }] } })`,
+  })) {
+    // Only Chromium has these interfaces, and it shows their requests to no extension (bug 3208).
+    if (IS_FIREFOX) continue;
+    itFails(`holds the request for ${name}`, async () => {
+      await runInPage(createScript(`https://${LISTED}`), "https://site.test/");
+      await waitUntil(
+        "the URL is checked or requested",
+        () => site.findRequests(LISTED).length || proxy.checks.some(({ url }) => url.includes(LISTED)),
+      );
       expectNoRequest(LISTED);
     });
   }

@@ -1,6 +1,7 @@
 // The test site, and a proxy that delays the events of a real agent.
 
 import { execFileSync } from "node:child_process";
+import { createHash, createPublicKey } from "node:crypto";
 import http from "node:http";
 import https from "node:https";
 import net from "node:net";
@@ -9,6 +10,12 @@ import { text } from "node:stream/consumers";
 import { setTimeout as sleep } from "node:timers/promises";
 
 export const FILE_SIZE = 1_000_000;
+const CERTIFICATE_OPTIONS = "req -x509 -newkey rsa:2048 -nodes -subj /CN=site.test -keyout - -out -".split(" ");
+const PEM = execFileSync("openssl", CERTIFICATE_OPTIONS, { stdio: "pipe" });
+/** With this Chromium takes the site's certificate for a valid one. */
+export const PUBLIC_KEY_HASH = createHash("sha256")
+  .update(createPublicKey(PEM).export({ type: "spki", format: "der" }))
+  .digest("base64");
 
 /**
  * Serves every host on ports 80 and 443. `?redirect=URL` redirects, `?body=TEXT` is the content, `?empty` has
@@ -27,12 +34,10 @@ export class Site {
   responsesResumed = Promise.resolve();
 
   constructor() {
-    const options = "req -x509 -newkey rsa:2048 -nodes -subj /CN=site.test -keyout - -out -".split(" ");
-    const pem = execFileSync("openssl", options, { stdio: "pipe" });
     const maxHeaderSize = 4 << 20;
     this.servers = [
       http.createServer({ maxHeaderSize }).listen(80, "127.0.0.1"),
-      https.createServer({ maxHeaderSize, key: pem, cert: pem }).listen(443, "127.0.0.1"),
+      https.createServer({ maxHeaderSize, key: PEM, cert: PEM }).listen(443, "127.0.0.1"),
     ];
     for (const server of this.servers) {
       server.on("request", (request, response) => this.#handleRequest(request, response));

@@ -13,6 +13,7 @@ import {
   cluster,
   createFalseMatchHost,
   createPageUrl,
+  embedFrame,
   evaluateInExtension,
   expectNoRequest,
   listFiles,
@@ -24,13 +25,14 @@ import {
   setUpSuite,
   site,
   submitForm,
+  waitForEmptyFrame,
   waitForFile,
   waitForNoWarning,
   waitForPage,
   waitForToolbar,
   waitForWarning,
 } from "./fixture.js";
-import { describe, it } from "./runner.js";
+import { describe, it, itFails } from "./runner.js";
 import { FILE_SIZE } from "./servers.js";
 import { waitUntil } from "./support.js";
 
@@ -143,6 +145,123 @@ describe("warnings", () => {
     await runScript(tabId, "document.forms[0].submit()");
     await waitForPage(tabId, LISTED_URL);
     assert.deepEqual(listRequests("phishing.test"), ["POST amount=5"]);
+  });
+
+  it("returns to a form that posts to a new tab, which the user can then send", async () => {
+    const tabId = await openPage(
+      createPageUrl("https://form.test/", `<form method=post target=_blank action=${LISTED_URL}>`),
+    );
+    const tabCount = (await browser.listTabs()).length;
+    await runScript(tabId, "document.forms[0].submit()");
+    await clickButton(await waitForWarning("listed", /return to the form/), "proceed");
+    await waitUntil("the new tab has closed", async () => (await browser.listTabs()).length === tabCount);
+    expectNoRequest("phishing.test");
+    await runScript(tabId, "document.forms[0].submit()");
+    await waitUntil("the form is sent", () => listRequests("phishing.test").join() === "POST");
+    await runScript(tabId, "document.forms[0].submit()");
+    await waitForWarning("listed");
+  });
+
+  it("goes back to a blank page from a warning that has later history entries", async () => {
+    await runScript(await openPage("https://site.test/"), `open("https://visited.test/1", "", "noopener")`);
+    const { id: tabId } = await waitUntil("the tab opens", async () =>
+      (await browser.listTabs()).find(({ url }) => url.includes("visited.test")),
+    );
+    await waitForPage(tabId, "https://visited.test/1");
+    await clickLink(tabId, "/2");
+    await waitForPage(tabId, "https://visited.test/2");
+    await cluster.publishUrls("visited.test/");
+    await waitForWarning("listed", /visited\.test\/2/);
+    await clickButton(tabId, "back");
+    await waitForWarning("listed", /visited\.test\/1/);
+    await clickButton(tabId, "back");
+    await waitForPage(tabId, "about:blank");
+  });
+
+  for (const [name, repeatCheck] of Object.entries({
+    "a reload": (tabId) => runScript(tabId, "location.reload()"),
+    "Check again": (tabId) => clickButton(tabId, "retry"),
+  })) {
+    it(`opens a page that is no longer listed after ${name}, and none whose check is refused`, async () => {
+      const host = `corrected-${name.length}.test`;
+      await cluster.publishUrls(`${host}/`);
+      const tabId = await browser.openTab(`https://${host}/`);
+      await waitForWarning("listed", /Check again/);
+      let isRefused = false;
+      proxy.mapEvent = (event) => {
+        isRefused ||= event.event === "result";
+        return event.event === "suspected"
+          ? []
+          : [
+              event.event === "result"
+                ? { event: "result", id: event.id, status: "refused", code: "no_response" }
+                : event,
+            ];
+      };
+      await repeatCheck(tabId);
+      await waitUntil("the check is refused", () => isRefused);
+      await waitUntil("the check has ended", () =>
+        browser.evaluateScript(tabId, "!document.getElementById('retry').disabled"),
+      );
+      proxy.mapEvent = (event) => [event];
+      await cluster.runCommand(["allow", host]);
+      await waitUntil("the host is not listed", () => cluster.runCommand(["check", host]));
+      expectNoRequest(host);
+      await repeatCheck(tabId);
+      await waitForPage(tabId, `https://${host}/`);
+    });
+  }
+
+  it("has its button on the toolbar", async () => {
+    assert.equal((await evaluateInExtension("chrome.action.getUserSettings()")).isOnToolbar, true);
+  });
+
+  for (const [scheme, prefix] of [
+    ["https", ""],
+    ["http", "http-only."],
+  ]) {
+    it(
+      `opens an http:// link by ${scheme} after a long hold`,
+      { skip: IS_FIREFOX && "its upgrade does not time out" },
+      async () => {
+        const host = createFalseMatchHost(prefix, "example.com");
+        proxy.pauseLookups();
+        const tabId = await followLink(`http://${host}/`);
+        await waitUntil(
+          "the upgrade has timed out",
+          () => proxy.checks.filter(({ url }) => url.includes(host)).length > 1,
+        );
+        proxy.resumeLookups();
+        await waitForPage(tabId, `${scheme}://${host}/`);
+        await clickLink(tabId, `http://${host}/later`);
+        await waitForPage(tabId, `${scheme}://${host}/later`);
+        assert.deepEqual(
+          site.findRequests(host).map(({ url }) => url),
+          [`${scheme}://${host}/`, `${scheme}://${host}/later`],
+        );
+      },
+    );
+  }
+
+  for (const [name, script] of Object.entries({
+    fragment: "location.hash = '/payroll'",
+    history: "history.pushState(null, '', '#/payroll')",
+  })) {
+    it(`empties a frame that takes a listed URL through its ${name}, and keeps the page`, async () => {
+      const tabId = await openPage("https://site.test/");
+      await embedFrame(tabId, "https://routes.test/", `onmessage = () => ${script}`);
+      await runScript(tabId, "frames[0].postMessage(0, '*')");
+      await waitForEmptyFrame(tabId);
+      await waitForPage(tabId, "https://site.test/");
+    });
+  }
+
+  it("removes a page whose listed frame never yields", async () => {
+    const tabId = await openPage("https://site.test/");
+    const script = "onmessage = () => { history.pushState(null, '', '#/payroll'); while (true); }";
+    await embedFrame(tabId, "https://routes.test/", script);
+    await runScript(tabId, "frames[0].postMessage(0, '*')");
+    await waitForWarning("listed", /routes\.test/);
   });
 
   it("proceeds to one host in one tab, with its subresources and downloads", async () => {
@@ -312,19 +431,51 @@ describe("warnings", () => {
     assert.equal((await getDownload(id)).error, "USER_CANCELED");
   });
 
-  it(
-    "cancels a resumed download that is redirected to a listed URL",
-    { skip: IS_FIREFOX && "its API does not report that redirect" },
-    async () => {
-      // Chromium follows no redirect of a range request.
+  it("cancels a resumed download that is redirected to a listed URL", async () => {
+    // Chromium follows no redirect of a range request.
+    site.supportsRanges = false;
+    await cluster.publishUrls("redirected.test/listed/");
+    const id = await startInterruptedDownload("https://redirected.test/file.txt");
+    site.redirects.set("redirected.test/file.txt", "https://redirected.test/listed/file.txt");
+    await resumeDownload(id);
+    await waitForWarning("listed", /redirected\.test/);
+    await waitUntil("no file remains", () => listFiles().length === 0);
+    assert.equal((await getDownload(id)).error, "USER_CANCELED");
+  });
+
+  for (const [name, listedPath] of [["redirect", "listed/"], ...(IS_FIREFOX ? [["URL", "file.txt"]] : [])]) {
+    // Chromium shows this request to no extension (bug 3216), and cancels the download about when it sends the first.
+    (IS_FIREFOX ? it : itFails)(`sends no request to the listed ${name} of a resumed download`, async () => {
+      const host = `held-${name.toLowerCase()}.test`;
       site.supportsRanges = false;
-      await cluster.publishUrls("redirected.test/listed/");
-      const id = await startInterruptedDownload("https://redirected.test/file.txt");
-      site.redirects.set("redirected.test/file.txt", "https://redirected.test/listed/file.txt");
+      const id = await startInterruptedDownload(`https://${host}/file.txt`);
+      await cluster.publishUrls(`${host}/${listedPath}`);
+      if (name === "redirect") site.redirects.set(`${host}/file.txt`, `https://${host}/listed/file.txt`);
+      site.requests.length = 0;
       await resumeDownload(id);
-      await waitForWarning("listed", /redirected\.test/);
-      await waitUntil("no file remains", () => listFiles().length === 0);
-      assert.equal((await getDownload(id)).error, "USER_CANCELED");
+      await waitForWarning("listed");
+      await waitUntil("the download has ended", async () => (await getDownload(id)).state === "interrupted");
+      expectNoRequest(`${host}/${listedPath}`);
+    });
+  }
+
+  it(
+    "warns about a listed link that is saved during its lookup",
+    { skip: !IS_FIREFOX && "Chromium waits" },
+    async () => {
+      const tabId = await openPage("https://site.test/");
+      proxy.pauseLookups();
+      // The context menu calls this once it has waited 4 s for the response.
+      await browser.evaluateInChrome(`(() => {
+      Services.prefs.setBoolPref("browser.download.useDownloadDir", true);
+      const { contentPrincipal, cookieJarSettings } = gBrowser.selectedBrowser;
+      saveURL("${LISTED_URL}/file.txt", null, "file.txt", null, true, true, null, cookieJarSettings, null, false, contentPrincipal);
+    })()`);
+      await waitForWarning("suspected");
+      proxy.resumeLookups();
+      await waitForWarning("listed");
+      await waitForPage(tabId, "https://site.test/");
+      expectNoRequest("phishing.test");
     },
   );
 

@@ -44,8 +44,11 @@ fn installation_keeps_other_policies_in_effect() {
     let [overridden_path, effective_path] = ["a.json", "z.json"].map(|name| format!("{CHROMIUM_DIRECTORY}/{name}"));
     let firefox_path = "usr/lib/firefox-esr/distribution/policies.json";
     let policies = [
-        (overridden_path.as_str(), json!({ "ExtensionInstallForcelist": ["first"] })),
-        (&effective_path, json!({ "ExtensionInstallForcelist": ["second"], "HomepageLocation": "a.test" })),
+        (overridden_path.as_str(), json!({ "ExtensionInstallForcelist": ["first"], "ExtensionSettings": {} })),
+        (
+            &effective_path,
+            json!({ "ExtensionInstallForcelist": ["second"], "HomepageLocation": "a.test", "ExtensionSettings": { "*": {} } }),
+        ),
         (firefox_path, json!({ "policies": { "DisableTelemetry": true, "ExtensionSettings": { "other@test": {} } } })),
     ];
     policies.iter().for_each(|(path, policy)| write_text(root, path, &policy.to_string()));
@@ -58,11 +61,14 @@ fn installation_keeps_other_policies_in_effect() {
     assert_eq!(read_id(), id);
     let entry = format!("{id};file:///var/lib/blindlist-extension/update.xml");
     assert_eq!(read_json(root, &effective_path)["ExtensionInstallForcelist"], json!(["second", entry]));
+    let expected = json!({ "*": {}, &id: { "toolbar_pin": "force_pinned" } });
+    assert_eq!(read_json(root, &effective_path)["ExtensionSettings"], expected);
     assert_eq!(read_json(root, &overridden_path), policies[0].1);
     let own_policy = read_json(root, &format!("{CHROMIUM_DIRECTORY}/blindlist.json"));
     assert_eq!(own_policy, json!({ "MandatoryExtensionsForIncognitoNavigation": [id] }));
     let settings = &read_json(root, firefox_path)["policies"]["ExtensionSettings"];
     assert_eq!(settings["extension@blindlist.org"]["installation_mode"], "force_installed");
+    assert_eq!(settings["extension@blindlist.org"]["default_area"], "navbar");
     assert!(!root.join("etc/firefox").exists(), "a file in /etc/firefox would replace the existing one");
 
     for _ in 0..2 {
@@ -79,6 +85,23 @@ fn uninstallation_removes_every_created_file() {
     assert!(directory.path().join("etc/firefox/policies/policies.json").exists());
     expect_success(directory.path(), "uninstall");
     assert_eq!(count_files(directory.path()), 1);
+}
+
+#[test]
+fn installed_host_runs_the_registration_of_a_user_without_access_to_its_socket() {
+    let directory = tempfile::tempdir().unwrap();
+    let (root, script_path) = (directory.path(), "chromium/NativeMessagingHosts/org.blindlist.agent.sh");
+    expect_success(root, "install");
+    // A file that this process has written could still be open in a child that another test forks.
+    fs::create_dir_all(root.join(script_path).parent().unwrap()).unwrap();
+    std::os::unix::fs::symlink("/bin/echo", root.join(script_path)).unwrap();
+    let run_host = || {
+        let script_path = root.join("var/lib/blindlist-extension/org.blindlist.agent.sh");
+        Command::new(script_path).env("XDG_CONFIG_HOME", root).output().unwrap().stdout
+    };
+    assert_eq!(run_host(), b"\n");
+    write_text(root, "agent.sock", "");
+    assert!(String::from_utf8_lossy(&run_host()).contains("the agent is not running"));
 }
 
 #[test]

@@ -16,6 +16,7 @@ use crate::output::print_line;
 const DIRECTORY: &str = "var/lib/blindlist-extension";
 const CHROMIUM_HOST_DIRECTORY: &str = "etc/chromium/native-messaging-hosts";
 const FIREFOX_HOST_DIRECTORY: &str = "usr/lib/mozilla/native-messaging-hosts";
+const HOST_NAMES: [&str; 2] = [host::NAME, host::INSTALLED_NAME];
 /// Chromium derives the extension's ID from this key, so every later installation uses it too.
 const KEY_NAME: &str = "key.der";
 const ID_NAME: &str = "chromium-id";
@@ -82,9 +83,11 @@ impl Installation {
         print_line(format_args!("packed version {version} in {}; its ID in Chromium is {id}", directory.display()))?;
         let script_path = Path::new("/").join(DIRECTORY).join(host::SCRIPT_NAME);
         let browsers = [host::Browser::Chromium(&[id]), host::Browser::Firefox];
-        for (path, browser) in self.list_manifest_paths().iter().zip(browsers) {
-            write_file(path, &host::create_manifest(&script_path, browser)?, 0o644)?;
-            print_line(format_args!("wrote {}", path.display()))?;
+        for name in HOST_NAMES {
+            for (path, browser) in self.list_manifest_paths(name).iter().zip(browsers) {
+                write_file(path, &host::create_manifest(name, &script_path, browser)?, 0o644)?;
+                print_line(format_args!("wrote {}", path.display()))?;
+            }
         }
         save_policies(&policies)
     }
@@ -103,7 +106,8 @@ impl Installation {
             policies.extend(edit_chromium_policies(&self.root, &id, None)?);
         }
         save_policies(&policies)?;
-        let paths = self.list_manifest_paths().into_iter().chain([self.root.join(DIRECTORY)]);
+        let paths =
+            HOST_NAMES.into_iter().flat_map(|name| self.list_manifest_paths(name)).chain([self.root.join(DIRECTORY)]);
         for path in paths.filter(|path| path.exists()) {
             let result = if path.is_dir() { fs::remove_dir_all(&path) } else { fs::remove_file(&path) };
             result.with_context(|| format!("cannot remove {}", path.display()))?;
@@ -113,8 +117,9 @@ impl Installation {
     }
 
     /// Returns Chromium's and Firefox's.
-    fn list_manifest_paths(&self) -> [PathBuf; 2] {
-        [CHROMIUM_HOST_DIRECTORY, FIREFOX_HOST_DIRECTORY].map(|path| self.root.join(path).join(host::MANIFEST_NAME))
+    fn list_manifest_paths(&self, name: &str) -> [PathBuf; 2] {
+        [CHROMIUM_HOST_DIRECTORY, FIREFOX_HOST_DIRECTORY]
+            .map(|path| host::get_manifest_path(&self.root.join(path), name))
     }
 }
 

@@ -57,19 +57,20 @@ pub enum Command {
 pub fn run(command: Command) -> Result<ExitCode> {
     match command {
         Command::Install { agent, signed_xpi, installation } => {
-            installation.install_extension(&create_host_script(agent)?, signed_xpi.as_deref())?;
+            installation
+                .install_extension(&host::create_installed_script(&read_socket_path(agent)?)?, signed_xpi.as_deref())?;
         }
         Command::Uninstall { installation } => installation.uninstall_extension()?,
         Command::Register { agent, user_data_dir, extension_id } => {
-            register_host(&create_host_script(agent)?, user_data_dir, extension_id)?;
+            register_host(&host::create_script(&read_socket_path(agent)?)?, user_data_dir, extension_id)?;
         }
         Command::Relay { api_socket } => relay_messages(&api_socket)?,
     }
     Ok(ExitCode::SUCCESS)
 }
 
-fn create_host_script(agent: AgentSelection) -> Result<String> {
-    host::create_script(&std::path::absolute(agent.read_agent_file()?.api_socket)?)
+fn read_socket_path(agent: AgentSelection) -> Result<PathBuf> {
+    Ok(std::path::absolute(agent.read_agent_file()?.api_socket)?)
 }
 
 /// A user's manifest takes precedence over the one that `install` has written.
@@ -89,7 +90,8 @@ fn register_host(script: &str, user_data_directory: Option<PathBuf>, extension_i
         let directory = std::path::absolute(directory)?;
         let script_path = directory.join(host::SCRIPT_NAME);
         write_file(&script_path, script.as_bytes(), 0o700)?;
-        write_file(&directory.join(host::MANIFEST_NAME), &host::create_manifest(&script_path, browser)?, 0o644)?;
+        let manifest = host::create_manifest(host::NAME, &script_path, browser)?;
+        write_file(&host::get_manifest_path(&directory, host::NAME), &manifest, 0o644)?;
         print_line(format_args!("registered {} in {}", host::NAME, directory.display()))?;
     }
     Ok(())

@@ -22,9 +22,9 @@ const MANIFEST: &str = include_str!("../../../../../extension/manifest.json");
 #[rustfmt::skip]
 const SOURCES: &[(&str, &[u8])] = include_sources![
     "icon.png", "src/agent.js", "src/background.js", "src/callers.js", "src/check-queue.js", "src/documents.js",
-    "src/downloads.js", "src/gate.js", "src/policy.js", "src/popup.html", "src/popup.js", "src/protection.js",
-    "src/recent-map.js", "src/style.css", "src/toolbar.js", "src/verdict.js", "src/view.js", "src/warning.html",
-    "src/warning.js", "src/warnings.js",
+    "src/downloads.js", "src/false-matches.js", "src/gate.js", "src/policy.js", "src/popup.html", "src/popup.js",
+    "src/protection.js", "src/recent-map.js", "src/style.css", "src/toolbar.js", "src/upgrades.js", "src/verdict.js",
+    "src/view.js", "src/warning.html", "src/warning.js", "src/warnings.js",
 ];
 
 /// The messages of Chromium's `crx3.proto`, without their unused fields.
