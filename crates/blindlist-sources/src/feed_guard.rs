@@ -142,11 +142,13 @@ impl FeedState {
     /// Returns whether the arrival of `file` is like that of an interrupted download.
     ///
     /// `curl -R` and `wget` give a whole file the server's time, which has whole seconds. An interrupted one keeps the
-    /// time of its last write.
+    /// time of its last write. A window's files often lack the last entry, so none would record a change of the tool.
     fn may_be_interrupted(&self, file: &ParsedFile) -> bool {
         let has_server_time = |(seconds, nanoseconds): FileTime| seconds > 0 && nanoseconds == 0;
         file.transfer == Transfer::Unconfirmed
-            || (has_server_time(self.applied.modification_time) && !has_server_time(file.stamp.modification_time))
+            || (has_server_time(self.applied.modification_time)
+                && !has_server_time(file.stamp.modification_time)
+                && !file.rules.is_rolling_window)
     }
 
     /// Returns the start of the fault of a file that is not complete.

@@ -39,6 +39,8 @@ struct LocalState {
     term_start: Option<Duration>,
     /// The last file of each name that has been seen with a change time before `term_start`.
     initial_files: BTreeMap<String, FeedFile>,
+    /// The files of the last poll as a standby. They precede each later term, whatever their file system's clock says.
+    standby_files: BTreeMap<String, FeedFile>,
     /// The fingerprint of the last file of each feed that is not worth parsing again, and its fault.
     rejections: BTreeMap<String, (String, String)>,
     /// Since when the claim for each feed's inherited file has been seen to be open.
@@ -176,7 +178,9 @@ impl FeedWatcher {
     fn take_snapshot(&self, local: &mut LocalState) -> Result<Snapshot, Failure> {
         let term_start = self.editor.get_term_start();
         if term_start.is_none() || term_start != local.term_start {
-            *local = LocalState { term_start, ..LocalState::default() };
+            let standby_files = std::mem::take(&mut local.standby_files);
+            *local =
+                LocalState { term_start, initial_files: standby_files.clone(), standby_files, ..LocalState::default() };
         }
         let (catalog, max_records, unix_seconds) = self
             .editor
@@ -235,6 +239,9 @@ impl FeedWatcher {
         if local.term_start.is_none() {
             lock(&self.file_faults).clear();
             self.has_polled.store(false, Ordering::Release);
+            if self.editor.get_term_start().is_none() {
+                local.standby_files = local.initial_files.clone();
+            }
             // As a successor it will need to know which files this host has had.
             for (name, file) in snapshot.listing.iter_files() {
                 let _ = self.directory.read_digest(name, file);

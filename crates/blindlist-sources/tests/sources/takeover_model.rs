@@ -314,6 +314,19 @@ fn last_importer_rejects_the_claim_for_an_old_copy_however_long_it_stays() {
 }
 
 #[test]
+fn old_copy_of_a_standby_precedes_its_term_although_the_clock_of_its_file_system_is_ahead() {
+    let mut system = System::start();
+    let term_start = advance_file_clock();
+    system.apply_operation(Operation::Revise(0, 1, [true, false, false]));
+    for operation in [Operation::Poll(0), Operation::DeliverLate(1, 0, 0), Operation::Poll(1)] {
+        system.apply_operation(operation);
+    }
+    *system.term.lock().unwrap() = (1, term_start);
+    system.poll_host(1);
+    assert_eq!(system.get_listed_contents(0), Some(1));
+}
+
+#[test]
 fn last_importer_takes_over_again_once_the_cause_of_a_refusal_has_ended() {
     for is_frozen in [true, false] {
         let system = System::start();

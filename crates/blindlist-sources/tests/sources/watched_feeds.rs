@@ -355,7 +355,8 @@ fn small_falls_are_held_once_they_add_up_to_half_within_a_day() {
 fn rolling_window_that_falls_without_its_last_entry_removes_entries_only_after_the_delay() {
     let publisher = Publisher::new();
     publisher.write_file("feeds.toml", ROLLING_SETTINGS);
-    publisher.update_feed("feed", format_hosts("a", 100..1100));
+    publisher.write_dated_file("feed", format_hosts("a", 100..1100), 10);
+    publisher.watcher.poll_directory();
     assert_eq!(publisher.update_feed("feed", format_hosts("a", 0..200)), "incomplete");
     publisher.expect_list(format_hosts("a", 0..1100));
     assert_eq!(publisher.update_feed("feed", format_hosts("a", 0..900)), "ok");
