@@ -129,7 +129,7 @@ groups:
         labels: {severity: warning, kind: cause}
         annotations:
           runbook: docs/keys.md#renew
-          summary: The directory expires within 120 days. Sign the next one and ship a new client file.
+          summary: The directory expires within 120 days. Sign the next one.
       - alert: BlindlistKeyInvalid
         expr: blindlist_not_ready_cause{cause=~"key_revoked|delegation_expired|reload_required"}
         labels: {severity: critical, kind: cause}

@@ -2,16 +2,16 @@
 # shellcheck disable=SC2154 # The runbook sets $site.
 # The shell of docs/operations.md, whose nodes record their starts and exits. Source it in a scenario's output directory.
 
-# run_section HEADING [SED_SCRIPT]: edits and runs the first sh block after the heading. The block's `|| break` becomes a failure.
+# run_section HEADING [SED_SCRIPT]: edits and runs the first sh block after the heading.
 run_section() {
     local block
     block=$(awk -v heading="$1" '/^#+ / && substr($0, index($0, " ") + 1) == heading { is_found = 1 }
         is_block && /^```/ { exit } is_block { print } is_found && /^```sh/ { is_block = 1 }' "$SOURCE_DIRECTORY/docs/operations.md" |
         sed -e "${2:-}")
-    [[ -n $block ]] && eval "${block//|| break/|| exit}"
+    [[ -n $block ]] && eval "$block"
 }
 
-REHEARSAL=$SOURCE_DIRECTORY/deploy/rehearsal.sh
+REHEARSAL=$SOURCE_DIRECTORY/scenarios/harness/shared_directory.sh
 run_section "Set up the shell"
 # `rolling-restart` sources $REHEARSAL again.
 export REHEARSAL=${BASH_SOURCE[0]}

@@ -47,6 +47,9 @@ run_publisher_command() { on_host publisher blindlist "$@" --config "$site/nodes
 publish_url() { printf '%s\n' "$@" | run_publisher_command publish --update /dev/stdin 2>>commands.log; }
 # publish_host HOST [TIMEOUT_SECONDS]
 publish_host() { echo "$1" | run_publisher_command publish --timeout "${2:-40}" --update /dev/stdin 2>>commands.log; }
+# print_secret_file NODE and print_data_root NODE: the paths on its host.
+print_secret_file() { echo "$(print_node_directory "$1")/$site/nodes/$1/secret.toml"; }
+print_data_root() { echo "$(print_node_directory "$1")/data/$site/$1"; }
 print_serials() { blindlist status --json --dir "$1" | jq -c '[.nodes[].report.details.key_statement_serials] | unique'; }
 print_statuses() { for party in publisher a b; do blindlist status --dir $party/$site; done; }
 
@@ -91,5 +94,6 @@ use_earlier_release() {
     commit=${1:-384b76a}
     $is_control && [[ $commit == --control ]] && commit=384b76a
     directory=$("$BLINDLIST_SRC/.ci/build-release" "$commit") || fail_harness "cannot build $commit"
+    REHEARSAL=$BLINDLIST_SRC/scenarios/harness/shared_directory.sh
     mkdir bin && export PATH=$work_directory/bin:$PATH && select_release "$directory"
 }

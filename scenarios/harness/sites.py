@@ -67,6 +67,11 @@ def start_servers() -> None:
         cp publisher/$site/public/client.toml client.toml""")
 
 
+def get_host_directory(node: str) -> str:
+    """Returns the directory of the node's host, which has the subdirectories g1 and data."""
+    return run_site_shell(f"print_node_directory {node}").stdout.strip()
+
+
 def read_management_address(config_path: str) -> str:
     return str(tomllib.loads(Path(config_path).read_text())["management_address"])
 

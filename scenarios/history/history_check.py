@@ -603,7 +603,9 @@ def declare_restore(deployment, generator, backup_step, agent_threads):
                 blindlist init restore --dir $party/$site --root-key $party/offline/root.toml
                 send_files $party $party-restore.toml
             done
-            for party in publisher a b; do blindlist init push --dir $party/$site --seed $party/$site/public/backup.seed; done""")
+            for party in publisher a b; do
+                blindlist init push --dir $party/$site --restore --seed $party/$site/public/backup.seed --discard-later-versions
+            done""")
         deployment.start_processes(*names)
         deployment.expect("OPS8", deployment.wait_for_nodes(90), "all nodes are ready after the restore")
         deployment.record["restores"][-1]["ready_time"] = time.time()

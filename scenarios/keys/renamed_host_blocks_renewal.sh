@@ -9,6 +9,7 @@ run_sections "Create the sites" "Sign the first version" "Start the servers" || 
 { blindlist init push --dir a/g1 --rotate --host a-0 && sign_offline a && update_parties; } &>>commands.log ||
     fail_harness "the rotation failed"
 $is_control || sed -i -E 's/^a-0 = /a-renamed = /' a/g1/site.toml
+ln -s a-0 hosts/a-renamed
 $is_control || grep -q a-renamed a/g1/site.toml || fail_harness "site.toml has no host a-0"
 blindlist init push --dir a/g1 &>>commands.log || fail_harness "the push failed"
 blindlist init sign --dir a/g1 --root-key a/offline/root.toml >/dev/null && report_pass "the installed keys are renewed"

@@ -7,7 +7,7 @@ deploy_all
 final_statuses=$(sed -n 's/^RestartPreventExitStatus=//p' "$BLINDLIST_SRC/deploy/systemd/blindlist-g1@.service")
 supervise_node() {
     while true; do
-        start_node a/run/$site/$1 a/$site/nodes/$1/config.toml
+        start_process a/run/$site/$1 node --config "$(print_node_directory $1)"/$site/nodes/$1/config.toml
         wait $!
         [[ " $final_statuses " != *" $? "* ]] || break
         sleep 1

@@ -5,7 +5,7 @@
 source "$(dirname "$0")/../harness/runbook.sh"
 run_sections "Set up the shell" Plan "Create the sites" "Sign the first version" "Start the servers" || fail_harness "g1 is not ready"
 mount -t tmpfs tmpfs /dev/shm # faketime names its semaphore by the PID.
-cp a/g1/nodes/a-store-1/secret.toml stolen-secret.toml
+cp "$(print_secret_file a-store-1)" stolen-secret.toml
 { blindlist init push --dir a/g1 --rotate a-store-1 && sleep 1 && sign_offline a && update_parties; } &>>commands.log ||
     fail_harness "the rotation failed"
 clock_offset=+100d
@@ -17,7 +17,7 @@ done
 has_readiness() { [[ $(get_node_report a-store-1 2>/dev/null | jq .is_ready) == "$1" ]]; }
 wait_until 20 has_readiness false || fail_harness "the store's present key is not revoked"
 stop_nodes a a-store-1
-cp stolen-secret.toml a/g1/nodes/a-store-1/secret.toml
+cp stolen-secret.toml "$(print_secret_file a-store-1)"
 start_nodes a a-store-1
 wait_until 20 has_readiness true || report_pass "the copied key is revoked: $(tail -n 1 a/run/g1/a-store-1.log)"
 sleep 10

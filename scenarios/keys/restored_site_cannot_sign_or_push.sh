@@ -4,7 +4,7 @@
 # --control: the backup follows the rotation.
 source "$(dirname "$0")/../harness/runbook.sh"
 deploy_all
-# admin/g1 is the master site on a new administration machine, and publisher/g1 is the host's copy.
+# admin/g1 is the master site on a new administration machine.
 $is_control || copy_site publisher/g1 admin/g1
 run_key_sections "Rotate online keys"
 publish_host rotated.example >/dev/null || fail_harness "the new key cannot publish"

@@ -9,7 +9,8 @@ start_replicas() {
     send_files publisher publisher-{root,addresses,generation}.toml first.seed
     for party in a b; do blindlist init push --dir $party/$site --seed $party/$site/public/first.seed && start_nodes $party "$party-store-*"; done
     start_nodes publisher
-    wait_until 60 has_readiness $site true
+    wait_until 60 has_readiness $site true &&
+        wait_until 60 blindlist versions newest --config "$(print_node_directory a-store-0)/$site/nodes/a-store-0/config.toml"
 } &>>commands.log
 has_readiness() { [[ $(site=$1 get_node_report a-store-1 2>/dev/null | jq .is_ready) == "$2" ]]; }
 run_sections "Set up the shell" Plan "Create the sites" "Sign the first version" && start_replicas || fail_harness "g1 is not ready"

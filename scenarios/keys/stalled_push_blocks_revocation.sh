@@ -6,12 +6,12 @@ source "$(dirname "$0")/../harness/runbook.sh"
 deploy_all
 run_sections "Back up" || fail_harness "no backup"
 send_files publisher backup.seed
-stop_nodes a a-store-0 && rm -r a/data/g1/a-store-0
+stop_nodes a a-store-0 && rm -r "$(print_data_root a-store-0)"
 # Stands for SSH. While the file `stall` exists, the host receives only the request and a part of the seed file.
 cat >connect <<END
 #!/usr/bin/env bash
-[[ -e $work_directory/stall ]] || exec env -C "$work_directory/a" "\$@"
-{ IFS= read -r line; echo "\$line"; head -c 1000; touch $work_directory/stalled; $is_control || sleep 200; } | env -C "$work_directory/a" "\$@"
+[[ -e $work_directory/stall ]] || exec env -C "$work_directory/hosts/\$BLINDLIST_HOST" "\$@"
+{ IFS= read -r line; echo "\$line"; head -c 1000; touch $work_directory/stalled; $is_control || sleep 200; } | env -C "$work_directory/hosts/\$BLINDLIST_HOST" "\$@"
 END
 sed -i "s|^remote_command = .*|remote_command = \"bash $work_directory/connect\"|" a/g1/site.toml
 touch stall

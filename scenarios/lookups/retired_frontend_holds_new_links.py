@@ -19,7 +19,7 @@ def test_start():
     sites = Sites(f"--clients 1000 --tick-ms {get_option('tick-ms', 30000)}")
     sites.add_cell()
     run_site_shell(
-        "mkdir host; cp -a a/$site host/; stop_nodes a $(blindlist init nodes --dir a/$site --host a-0 | grep frontend)"
+        "mkdir host; cp -a hosts/a-0/$site host/; stop_nodes a $(blindlist init nodes --dir a/$site --host a-0 | grep frontend)"
     )
     names = run_site_shell("blindlist init nodes --dir a/$site --host a-0 | grep frontend").stdout.split()
     sites.drain_cell(0)

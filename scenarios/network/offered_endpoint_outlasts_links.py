@@ -35,9 +35,9 @@ def start_listener(sources: list[str]) -> None:
 
 def has_bug() -> bool:
     create_client_network("client", 1)
-    Path("hosts").write_text("".join(f"10.8.7.{index} {DEVICE_NAME}\n" for index in range(1, 31)))
+    Path("etc-hosts").write_text("".join(f"10.8.7.{index} {DEVICE_NAME}\n" for index in range(1, 31)))
     rules = f"ip saddr {OLD_ADDRESS} meta l4proto udp drop; ip saddr {OLD_ADDRESS} tcp dport 443 drop"
-    run_shell(f"""mount --bind hosts /etc/hosts; ip route add local 10.8.0.0/16 dev lo
+    run_shell(f"""mount --bind etc-hosts /etc/hosts; ip route add local 10.8.0.0/16 dev lo
         nft 'table inet test {{ chain input {{ type filter hook input priority 0; {rules}; }}; }}'""")
     sources: list[str] = []
     start_listener(sources)

@@ -14,16 +14,17 @@ from harness.scenario import IS_CONTROL, print_log, run_scenario
 def has_bug():
     runbook = Runbook()
     runbook.run_sections("Plan", "Create the sites", "Sign the first version")
-    directory = Path("a/data/g1/a-store-0/data")
+    runbook.run_commands("send_files publisher publisher-{root,addresses,generation}.toml first.seed")
+    host_directory = runbook.run_commands(
+        "blindlist init push --dir a/g1 >&2; print_node_directory a-store-0"
+    ).stdout.strip()
+    directory = Path(host_directory, "data/g1/a-store-0/data")
     directory.mkdir(parents=True)
     run_shell(f"mount -t tmpfs -o size=4m none {directory}")
-    runbook.run_commands(
-        "send_files publisher publisher-{root,addresses,generation}.toml first.seed\n"
-        "blindlist init push --dir a/g1 --seed a/g1/public/first.seed"
-    )
+    runbook.run_commands("blindlist init push --dir a/g1 --seed a/g1/public/first.seed")
     if not IS_CONTROL:
         run_shell(f"cat /dev/zero >{directory}/filler", check=False)
-    process = start_process("blindlist node --config a/g1/nodes/a-store-0/config.toml", "store.log")
+    process = start_process(f"blindlist node --config {host_directory}/g1/nodes/a-store-0/config.toml", "store.log")
     try:
         exit_code = process.wait(10)
     except subprocess.TimeoutExpired:

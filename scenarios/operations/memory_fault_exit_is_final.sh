@@ -3,9 +3,11 @@
 # Trigger: a changed bit in the memory of this script's own store, and a damaged snapshot. Control: only the changed bit.
 source "$(dirname "$0")/../harness/runbook.sh"
 deploy_all
+# Only the parent learns the exit status.
+restart_nodes a a-store-0 && wait_until 60 is_party_ready a || fail_harness "a-store-0 is not ready"
 pid=$(get_node_pid a-store-0)
 if ! $is_control; then
-    for file in a/data/"$site"/a-store-0/data/*snapshot*; do printf damaged | dd of="$file" bs=1 seek=5000 conv=notrunc,nocreat status=none || fail_harness "no snapshot"; done
+    for file in "$(print_data_root a-store-0)"/data/*snapshot*; do printf damaged | dd of="$file" bs=1 seek=5000 conv=notrunc,nocreat status=none || fail_harness "no snapshot"; done
 fi
 python3 - "$pid" <<'END' || fail_harness "cannot change the memory"
 import hashlib, re, sys

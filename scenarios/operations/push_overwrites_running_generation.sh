@@ -3,13 +3,11 @@
 # Trigger: the plan of the new deployment keeps the default `--generation 1`.
 source "$(dirname "$0")/../harness/runbook.sh"
 deploy_all
-# The hosts of a party share a directory here, so they receive their files one after another.
-rehearsal_options[1]="flock $work_directory/push.lock ${rehearsal_options[1]}"
-cp publisher/g1/public/trust.toml previous-trust.toml
+cp hosts/publisher/g1/public/trust.toml previous-trust.toml
 run_sections "Replace the deployment"
 $is_control || generation=1
 run_sections Plan "Create the sites"
-cmp -s previous-trust.toml publisher/g1/public/trust.toml || print_log "the host's g1/public/trust.toml has changed"
+cmp -s previous-trust.toml hosts/publisher/g1/public/trust.toml || print_log "the host's g1/public/trust.toml has changed"
 site=g1
 restart_nodes publisher
 has_restarted() { publish_url restarted.example >/dev/null; }

@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # variant: --drain
-# OPS1, OPS9: "Add a cell" and "Drain a cell" can be completed after their own `|| break` has stopped them at operator b.
+# OPS1, OPS9: "Add a cell" and "Drain a cell" can be completed after a failure has stopped them at operator b.
 # Trigger: b's `status --wait` times out in the first run, and the block runs again. `--drain` interrupts "Drain a cell".
 source "$(dirname "$0")/../harness/runbook.sh"
 deploy_all

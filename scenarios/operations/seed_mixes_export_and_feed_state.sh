@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # COM5, PUB13: `init seed` refuses a feed state that belongs to another version than its export.
-# Trigger: "Import the list" was interrupted after `export`. The second run fails because g2/feed-state exists, and
-# empties export.jsonl, so the operator exports the records again. An `allow` was saved in between.
+# Trigger: "Import the list" was interrupted after `export`. The operator exports only the records again.
+# An `allow` was saved in between.
 source "$(dirname "$0")/../harness/runbook.sh"
 deploy_all
 run_sections "Replace the deployment" Plan "Create the sites"
@@ -10,10 +10,9 @@ site=g1 run_publisher_command export --feed-state g2/feed-state >export.jsonl ||
 site=g1 run_publisher_command feeds freeze --end || fail_harness "the end of the freeze failed"
 site=g1 run_publisher_command allow listed-5.example 2>&1 | grep '"removed":1' ||
     fail_harness "allow failed"
-! $is_control || rm publisher/g2/feed-state
-if ! run_sections "Import the list"; then
-    $is_control && fail_harness "the block failed without the trigger"
-    wc -c export.jsonl
+if $is_control; then
+    run_sections "Import the list" || fail_harness "the block failed without the trigger"
+else
     site=g1 run_publisher_command export >export.jsonl
     on_host publisher blindlist init seed --dir g2 --export - --feed-state g2/feed-state <export.jsonl >publisher/g2/public/first.seed ||
         report_pass "init seed has refused the pair"

@@ -6,26 +6,26 @@ source "$(dirname "$0")/../harness/runbook.sh"
 deploy_all
 run_sections "Back up" || fail_harness "no backup"
 send_files publisher backup.seed
-stop_nodes a a-store-0 && rm -r a/data/g1/a-store-0
+stop_nodes a a-store-0 && rm -r "$(print_data_root a-store-0)"
 # Stands for SSH. The transfer pauses after the first 1,000 bytes of the seed file, until the file `resume` exists.
 cat >connect <<END
 #!/usr/bin/env bash
 {
     IFS= read -r line; echo "\$line"; head -c 1000; touch $work_directory/paused
     until [[ -e $work_directory/resume ]]; do sleep 0.1; done; cat
-} | env -C "$work_directory/a" "\$@"
+} | env -C "$work_directory/hosts/\$BLINDLIST_HOST" "\$@"
 END
 sed -i "s|^remote_command = .*|remote_command = \"bash $work_directory/connect\"|" a/g1/site.toml
 blindlist init push --dir a/g1 a-store-0 --seed a/g1/public/backup.seed &>>commands.log &
 push_pid=$!
-has_partial_file() { [[ $(find a/data/g1/a-store-0 -name '*.tmp' 2>/dev/null) ]]; }
+has_partial_file() { [[ $(find "$(print_data_root a-store-0)" -name '*.tmp' 2>/dev/null) ]]; }
 wait_until 20 has_partial_file || fail_harness "the transfer has not started"
 
 # Follows Restart=, RestartSec= and RestartPreventExitStatus= of the packaged unit.
 final_status=$(sed -n 's/^RestartPreventExitStatus=//p' "$BLINDLIST_SRC/deploy/systemd/blindlist-g1@.service")
 run_unit() {
     while true; do
-        blindlist node --config a/g1/nodes/a-store-0/config.toml &>>unit.log
+        blindlist node --config "$(print_node_directory a-store-0)"/g1/nodes/a-store-0/config.toml &>>unit.log
         (($? != final_status)) || break
         sleep 1
     done

@@ -9,7 +9,7 @@ $is_control || port=$first_port
 run_sections Plan "Create the sites" "Import the list" "Start the servers"
 sleep 2
 running_count=0
-for file in a/run/g2/*.pid; do kill -0 "$(<"$file")" 2>/dev/null && ((++running_count)); done
+for file in a/run/g2/*.pid; do is_running "${file%.pid}" && ((++running_count)); done
 blindlist status --dir a/g2 | tail -n 1
 exit_status=${PIPESTATUS[0]}
 print_log "status: exit status $exit_status; running nodes of a/g2: $running_count of 10"

@@ -6,8 +6,7 @@
 source "$(dirname "$0")/../harness/runbook.sh"
 tick_ms=2000
 run_sections "Set up the shell" Plan "Create the sites" "Sign the first version"
-data_directory=$(sed -nE 's/^data_directory = "(.*)"/\1/p' "publisher/$site/nodes/publisher-0/config.toml")
-data_directory=$(cd "publisher/$site/nodes/publisher-0" && realpath "$data_directory")
+data_directory=$(print_data_root publisher-0)/data
 cp -a "$data_directory" copy && [[ -f copy/seed ]] || fail_harness "the publisher has no seed file"
 run_sections "Start the servers" || fail_harness "the first start failed"
 lost_version=$(publish_url lost.example | jq -e .version) || fail_harness "publish failed"

@@ -49,7 +49,7 @@ def test_adoption():
             send_files $party $party-restore.toml
         done
         for party in publisher a b; do
-            blindlist init push --dir $party/$site --seed $party/$site/public/backup.seed
+            blindlist init push --dir $party/$site --restore --seed $party/$site/public/backup.seed
             start_nodes $party
         done
         wait_for_parties""")

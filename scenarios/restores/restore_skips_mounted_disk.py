@@ -21,13 +21,13 @@ def has_bug():
     require(wait_until(lambda: agent.is_listed("listed-7.example"), 60), "the new deployment does not answer")
     runbook.run_sections("Back up")
     erase_line, restore_lines = "for party in publisher a b; do erase_data $party; done", read_runbook_blocks("Restore")
-    directories = run_shell("ls -d */data/g1/*/data").stdout.split()
+    directories = run_shell("ls -d hosts/*/data/g1/*/data").stdout.split()
     runbook.run_commands(erase_line)
     run_shell(f"mkdir -p {' '.join(directories)}")
     if not IS_CONTROL:
         run_shell("mkdir -m 700 " + " ".join(f"{directory}/lost+found" for directory in directories))
-    push_lines, status_line = restore_lines.rstrip().rsplit("\n", 1)
-    result = runbook.run_commands(f"set -e\n{push_lines}", check=False)
+    status_line = next(line for line in restore_lines.splitlines() if "blindlist status" in line)
+    result = runbook.run_commands(restore_lines.replace(status_line, ""), check=False)
     print_log(
         f"init push --seed and start_nodes: exit status {result.returncode}; "
         f"lines that mention the seed: {re.findall(r'.*seed.*', result.stdout + result.stderr)}"

@@ -2,8 +2,8 @@
 # OPS8: the block "Restore" restores a deployment that has lost all data, or reports a failure.
 # Trigger: the units have started again on the empty disks before the restore, and the publisher has a feed directory.
 source "$(dirname "$0")/../harness/runbook.sh"
-mkdir -p publisher/feeds
-seq -f 'feed-%.0f.example' 0 99 >publisher/feeds/feed.txt
+mkdir -p hosts/publisher/feeds
+seq -f 'feed-%.0f.example' 0 99 >hosts/publisher/feeds/feed.txt
 run_sections "Set up the shell" Plan "Create the sites"
 printf '[publisher]\nfeed_directory = "../feeds"\n' >>publisher/$site/site.toml
 blindlist init push --dir publisher/$site &>>commands.log || fail_harness "cannot set feed_directory"
@@ -18,8 +18,6 @@ if ! $is_control; then
     for party in publisher a b; do start_nodes $party; done
     sleep 20
 fi
-# Like `systemctl enable --now`, which does nothing for a running unit.
-start_node() { [[ -f $1.pid ]] && kill -0 "$(<"$1.pid")" 2>/dev/null || start_process "$1" node --config "$2"; }
 : >commands.log
 (set -e; eval "$(print_block Restore | sed -E 's/--wait [0-9]+/--wait 60/')") &>>commands.log
 exit_status=$?

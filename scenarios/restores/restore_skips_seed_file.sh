@@ -8,10 +8,10 @@ deploy_all
 publish_url manual.example >/dev/null || fail_harness "publish has failed"
 sleep 1
 run_sections "Back up"
-data_directories=$(ls -d {a,b}/data/$site/*-store-*/data publisher/data/$site/publisher-0/data)
+data_directories=$(ls -d hosts/*/data/$site/{*-store-*,publisher-0}/data)
 for party in publisher a b; do erase_data $party; done
 $is_control || for directory in $data_directories; do mkdir -p "$directory/lost+found"; done
-print_log "a-store-0 has: $(ls -m a/data/$site/a-store-0/data 2>/dev/null)"
+print_log "a-store-0 has: $(ls -m hosts/*/data/$site/a-store-0/data 2>/dev/null)"
 
 status_timeout=30 run_sections Restore
 print_log "the next publication: $(publish_url later.example)"

@@ -12,8 +12,8 @@ else
     returning_party=a returning_node=a-store-0
     edit_plan() { sed -i 's/^retention_seconds = .*/retention_seconds = 5/' plan/spec.toml; }
 fi
-node_directory=$returning_party/data/g1/$returning_node
 deploy_all
+node_directory=$(print_data_root $returning_node)
 run_sections "Back up" || fail_harness "no backup"
 for index in 1 2 3; do publish_url lost-$index.example >/dev/null || fail_harness "publish failed"; done
 # A delta of over a quarter of the table causes a snapshot.

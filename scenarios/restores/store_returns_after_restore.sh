@@ -8,19 +8,19 @@ deploy_all
 run_sections "Back up" || fail_harness "no backup"
 for index in {1..10}; do publish_url lost-$index.example >/dev/null || fail_harness "publish failed"; done
 stop_nodes a a-store-0
-cp -a a/data/g1/a-store-0 previous-disk
+cp -a "$(print_data_root a-store-0)" previous-disk
 for party in publisher a b; do erase_data $party; done
 run_sections Restore || fail_harness "the restore failed"
 publish_url restored.example >/dev/null
 wait_until 60 has_status restored.example listed || fail_harness "the restored deployment does not answer"
 
 stop_nodes a a-store-0
-$is_control || { rm -r a/data/g1/a-store-0 && mv previous-disk a/data/g1/a-store-0; }
+$is_control || { rm -r "$(print_data_root a-store-0)" && mv previous-disk "$(print_data_root a-store-0)"; }
 start_nodes a a-store-0
 sleep 5
 # The operator notices the store, and erases it.
 stop_nodes a a-store-0 2>/dev/null
-rm -r a/data/g1/a-store-0
+rm -r "$(print_data_root a-store-0)"
 start_nodes a a-store-0
 echo later.example | timeout 50 blindlist publish --update /dev/stdin --config publisher/g1/nodes/publisher-0/config.toml
 exit_status=$?

@@ -75,15 +75,15 @@ page=new-manual.md
 eval "$(print_block "Set up the shell" | grep -v '^generation=')"
 install_package() {
     select_release "$BLINDLIST_BIN"
-    is_first_release && return
+    ! is_first_release || return 0
     # Without servers and static files, only the stored prefilter can make a URL suspected.
     mv publisher/data hidden-data && start_agent
     is_suspected() { [[ $(check_url first.example | jq .suspected 2>/dev/null) == true ]]; }
-    wait_until 60 is_suspected && has_stored_prefilter=true
+    ! wait_until 60 is_suspected || touch has-stored-prefilter
     stop_node user/run/agent && mv hidden-data publisher/data
 }
 run_or_report "Upgrade to 0.3.0"
-is_first_release || [[ $has_stored_prefilter ]] || report_failure "the agent has not loaded its stored prefilter"
+is_first_release || [[ -e has-stored-prefilter ]] || report_failure "the agent has not loaded its stored prefilter"
 [[ $(blindlist --version) != "$old_release" && $(get_node_report a-store-0 | jq -r '"blindlist " + .details.release') == $(blindlist --version) ]] ||
     report_failure "--version or status does not tell the releases apart"
 export_versions | cmp - expected.jsonl || report_failure "a saved version has changed"

@@ -1,5 +1,5 @@
 # shellcheck shell=bash disable=SC2034,SC2154 # The sourcing shell sets $site, and reads $network.
-# Replaces functions of deploy/rehearsal.sh, so that each host has a network namespace, a firewall and the directory hosts/HOST.
+# Replaces functions of deploy/rehearsal.sh, so that each host has a network namespace and a firewall.
 # shellcheck source=/dev/null
 source "$(dirname "${BASH_SOURCE[0]}")/../../../deploy/rehearsal.sh"
 network=10.94
@@ -41,17 +41,16 @@ configure_network() {
         type filter hook input priority 0; policy drop; iif lo accept; $rules }; }"
 }
 
-# start_node PARTY/run/SITE/NODE PARTY/CONFIG_FILE
+# start_node PARTY/run/SITE/NODE hosts/HOST/CONFIG_FILE
 start_node() {
     local host
-    host=$(awk -F , -v node="${1##*/}" '$6 == node { print $1; exit }' "${1%%/*}/$site/firewall.csv")
+    ! is_running "$1" || return 0
+    host=$(print_node_host "${1##*/}")
     configure_network "$host"
     mkdir -p "$(dirname "$1")"
-    exec_on_host "$host" blindlist node --config "${2#*/}" >>"$1.log" 2>&1 </dev/null &
+    exec_on_host "$host" blindlist node --config "${2#*/*/}" >>"$1.log" 2>&1 </dev/null &
     echo $! >"$1.pid"
 }
-
-erase_data() { stop_nodes "$1" && rm -r "hosts/$1"*"/data/$site"; }
 
 erase_host() {
     ip -n "$1" link delete eth0

@@ -14,7 +14,7 @@ mod restore;
 mod saved_versions;
 pub mod site;
 
-pub use newest_version::confirm_newest_version;
+pub use newest_version::{confirm_newest_version, find_running_publisher};
 pub use placement::{Host, Placement, matches_pattern};
 pub use restart::RestartChecker;
 pub use restore::{StoredHistory, create_restore_declaration};

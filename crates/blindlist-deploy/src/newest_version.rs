@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 use blindlist_api::ApiError;
 use blindlist_api::management::fetch_status;
 use blindlist_protocol::{NodeId, Operator, Replication, Role, STORE_QUORUM};
+use blindlist_server::ReplicaStatus;
 
 use crate::StoreDirectories;
 use crate::config::{NodeFile, read_toml};
@@ -28,7 +29,14 @@ pub fn confirm_newest_version(file: &NodeFile, stores: &StoreDirectories) -> Res
     let deadline = Instant::now() + TIMEOUT + CURRENT_OBSERVATION_COUNT * interval;
     let (mut lowest_bound, mut observations) = (None, PeerObservations::new());
     loop {
-        let bound = fetch_confirmed_version(file, stores.trust.generation().number, &mut observations);
+        let report = fetch_replica_report(file, stores.trust.generation().number);
+        if let Ok((report, ReplicaStatus { history_conflict: Some(conflict), .. })) = &report {
+            return Err(ApiError::InvalidRequest(format!(
+                "{} has a history conflict, so its versions are not the newest: {conflict}; keep the earlier backups",
+                report.name
+            )));
+        }
+        let bound = report.and_then(|(report, replica)| find_confirmed_version(&report, &replica, &mut observations));
         lowest_bound = lowest_bound.into_iter().chain(bound.clone().ok()).min();
         let required = lowest_bound.map_or(bound, Ok);
         let newest = stores.list_versions().last().map(|version| version.id().number);
@@ -48,17 +56,30 @@ pub fn confirm_newest_version(file: &NodeFile, stores: &StoreDirectories) -> Res
     }
 }
 
-/// Returns a number that no confirmed version exceeds. Any quorum of an operator's stores has one that holds each.
-fn fetch_confirmed_version(
-    file: &NodeFile,
-    generation: u32,
-    observations: &mut PeerObservations,
-) -> Result<u64, String> {
+/// Returns a publisher that the node `file` is, or hears.
+pub fn find_running_publisher(file: &NodeFile, stores: &StoreDirectories) -> Result<Option<NodeId>, ApiError> {
+    let (report, replica) =
+        fetch_replica_report(file, stores.trust.generation().number).map_err(ApiError::InvalidRequest)?;
+    let is_heard = |silence_ms| Duration::from_millis(silence_ms) < TIMEOUT;
+    let peers = replica.peers.iter().filter(|peer| peer.silence_ms.is_some_and(is_heard)).map(|peer| peer.node);
+    Ok(peers.chain(report.name.get_node()).find(|node| node.role == Role::Publisher))
+}
+
+fn fetch_replica_report(file: &NodeFile, generation: u32) -> Result<(StatusReport, ReplicaStatus), String> {
     let address = file.management_address.ok_or("the node's file has no management_address to ask")?;
     let report: StatusReport = fetch_status(address).map_err(|error| error.to_string())?;
     let server = report.details.process.as_server().filter(|server| server.generation == generation);
-    let replica = server.and_then(|server| server.role.get_replica());
+    let replica = server.and_then(|server| server.role.get_replica()).cloned();
     let replica = replica.ok_or(format!("{address} is not a store or publisher of generation {generation}"))?;
+    Ok((report, replica))
+}
+
+/// Returns a number that no confirmed version exceeds. Any quorum of an operator's stores has one that holds each.
+fn find_confirmed_version(
+    report: &StatusReport,
+    replica: &ReplicaStatus,
+    observations: &mut PeerObservations,
+) -> Result<u64, String> {
     let own_version = report.health.version.unwrap_or(0) + replica.versions_behind;
     for traffic in &replica.peer_traffic {
         let (received_count, observation_count) = observations.entry(traffic.peer).or_default();

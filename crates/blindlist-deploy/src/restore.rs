@@ -44,6 +44,16 @@ pub fn create_restore_declaration(
     nodes: &[(NodeId, Option<StoredHistory>)],
     discards_later_versions: bool,
 ) -> Result<RestoreDeclaration, ApiError> {
+    if !discards_later_versions {
+        check_later_versions(base, nodes)?;
+    }
+    let serials = nodes.iter().filter_map(|(_, history)| Some(history.as_ref()?.serial));
+    let serial = serials.fold(last_serial, u16::max).saturating_add(1);
+    Ok(RestoreDeclaration::new(trust, serial.max(trust.generation().get_min_history_serial()), base))
+}
+
+/// Fails if one of `nodes` has a version that a restore of `base` would abandon, or if its history is unknown (`None`).
+pub(crate) fn check_later_versions(base: VersionId, nodes: &[(NodeId, Option<StoredHistory>)]) -> Result<(), ApiError> {
     let describe_loss = |&(node, history): &(NodeId, Option<StoredHistory>)| match history {
         None => Some(format!("{node} did not answer")),
         Some(history) => (history.newest)
@@ -51,7 +61,7 @@ pub fn create_restore_declaration(
             .map(|newest| format!("{node} has version {}", newest.number)),
     };
     let losses = Vec::from_iter(nodes.iter().filter_map(describe_loss));
-    if !losses.is_empty() && !discards_later_versions {
+    if !losses.is_empty() {
         return Err(ApiError::InvalidRequest(format!(
             "the restore of version {} would abandon later versions: {}; export the newest one and restore that, or \
              pass --discard-later-versions",
@@ -59,9 +69,7 @@ pub fn create_restore_declaration(
             losses.join(", ")
         )));
     }
-    let serials = nodes.iter().filter_map(|(_, history)| Some(history.as_ref()?.serial));
-    let serial = serials.fold(last_serial, u16::max).saturating_add(1);
-    Ok(RestoreDeclaration::new(trust, serial.max(trust.generation().get_min_history_serial()), base))
+    Ok(())
 }
 
 /// The contents of the file beside a root key that names the last restore which the key has signed.

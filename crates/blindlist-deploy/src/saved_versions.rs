@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use blindlist_api::ApiError;
-use blindlist_protocol::{SavedVersion, Trust};
+use blindlist_protocol::{SavedVersion, Trust, VersionId};
 use blindlist_runtime::FileDisk;
 use blindlist_server::{
     HistoryError, SavedContents, export_seed_file, list_saved_versions, load_key_statements, read_change_counts,
@@ -41,6 +41,13 @@ impl StoreDirectories {
         };
         let versions: Vec<_> = self.list_versions().into_iter().map(read_counts).collect();
         if versions.is_empty() { Err(self.create_empty_error()) } else { Ok(versions) }
+    }
+
+    /// Returns whether the saved version `number` neither is nor descends from `version`, as far as the stores reach back.
+    pub fn is_outside_ancestry(&self, version: VersionId, number: u64) -> bool {
+        let versions = Vec::from_iter(self.list_versions().into_iter().filter(|saved| saved.id().number <= number));
+        let mut ancestors = versions.iter().flat_map(|saved| [saved.id(), saved.manifest().parent]);
+        ancestors.clone().any(|ancestor| ancestor.number <= version.number) && !ancestors.any(|id| id == version)
     }
 
     pub(crate) fn create_empty_error(&self) -> ApiError {

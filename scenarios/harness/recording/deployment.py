@@ -2,6 +2,7 @@
 
 import json
 import time
+from pathlib import Path
 from typing import Any
 
 from harness.capture import start_capture
@@ -186,7 +187,7 @@ class Deployment(FaultInjector):
         filter_source: str | None = None,
     ) -> RecordedAgent:
         """By default the agent reads the prefilter directories of all publishers."""
-        directories = [f"publisher/data/g1/{node}/filters" for node in self.get_names("publisher")]
+        directories = [str(Path(self.nodes[node]["data"]).with_name("filters")) for node in self.get_names("publisher")]
         self.agents[name] = RecordedAgent(
             self, name, load, uses_streams, has_tmpfs, [filter_source] if filter_source else directories
         )

@@ -21,7 +21,14 @@ from harness.recording.entries import (
     get_static_records,
 )
 from harness.scenario import print_log, wait_until
-from harness.sites import create_plan, create_sites, read_management_address, run_site_shell, start_servers
+from harness.sites import (
+    create_plan,
+    create_sites,
+    get_host_directory,
+    read_management_address,
+    run_site_shell,
+    start_servers,
+)
 
 RECORD_LISTS = "faults checks publications exports statuses protection_events load_phases restores revocations searches expectations writes profile_changes".split()
 
@@ -52,12 +59,13 @@ class FaultInjector:
         self.nodes: dict[str, JsonObject] = {}
         self.agents: dict[str, RecordedAgent] = {}
         for party in ("publisher", "a", "b"):
+            run_site_shell(f"blindlist init push --dir {party}/g1")
             for name in run_site_shell(f"blindlist init nodes --dir {party}/g1").stdout.split():
                 self.nodes[name] = {
                     "party": party,
                     "role": name.split("-")[-2],
-                    "data": f"{party}/data/g1/{name}/data",
-                    "config": f"{party}/g1/nodes/{name}/config.toml",
+                    "data": f"{get_host_directory(name)}/data/g1/{name}/data",
+                    "config": f"{get_host_directory(name)}/g1/nodes/{name}/config.toml",
                     "addresses": [],
                 }
                 if tmpfs_size and self.nodes[name]["role"] != "frontend":

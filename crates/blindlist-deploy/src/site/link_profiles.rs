@@ -3,11 +3,12 @@
 use std::path::PathBuf;
 
 use blindlist_api::ApiError;
-use blindlist_protocol::{DeploymentSpec, LinkProfiles, Party, Signed};
+use blindlist_protocol::{DeploymentSpec, LinkProfiles, NodeId, Party, Role, Signed};
 use blindlist_server::create_batch_layout;
 
-use super::{DeploymentDirectory, RootKey};
+use super::{DeploymentDirectory, RootKey, SitePlan};
 use crate::config::{create_invalid_file_error, get_link_profiles_file, read_link_profiles, read_toml, replace_toml};
+use crate::reports::RoleReport;
 
 impl DeploymentDirectory {
     /// Returns the verified link profiles, which without their file are those of the generation.
@@ -26,6 +27,36 @@ impl DeploymentDirectory {
         link_profiles.validate(&spec.generation)?;
         spec.settings.validate(&link_profiles.newest)?;
         Ok(create_batch_layout(&link_profiles.newest, &spec.settings).map(drop)?)
+    }
+
+    /// Fails if the site's link profiles lack one that a running frontend serves, unless `group_move` has moved its group.
+    ///
+    /// The workers would drop that profile at their reload, and the frontend would refuse every lookup.
+    pub fn check_served_profiles(&self, plan: &SitePlan) -> Result<(), ApiError> {
+        let (profiles, group_move) = (self.read_link_profiles()?, plan.file.group_move);
+        let oldest = profiles.previous.as_ref().unwrap_or(&profiles.newest);
+        let is_unmoved = |node: NodeId| {
+            let group_index = node.index / u32::from(oldest.frontends_per_client);
+            node.role == Role::Frontend
+                && oldest.serial > 0
+                && (group_move.profile_serial, group_move.moved_groups) <= (oldest.serial, group_index)
+        };
+        for (node, report) in plan.fetch_reports(is_unmoved) {
+            if let Some(RoleReport::Frontend(report)) = report.details.process.as_server().map(|server| &server.role)
+                && report.link_profile.serial < oldest.serial
+            {
+                let message = format!(
+                    "it lacks link profile {}, which {node} still serves; put back the previous file, which every host \
+                     has, until group_move has moved every group",
+                    report.link_profile.serial
+                );
+                return Err(create_invalid_file_error(
+                    &get_link_profiles_file(&self.get_public_file("trust")),
+                    message,
+                ));
+            }
+        }
+        Ok(())
     }
 
     /// Signs the site's link profiles again with `key`, if they exist. Those of a backup may be from a retired root.

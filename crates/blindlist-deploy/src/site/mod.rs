@@ -35,7 +35,7 @@ pub use self::key_statements::Revocation;
 pub use self::machines::NewMachine;
 pub use self::node_keys::KeyMode;
 pub use self::receiver::receive_request;
-pub use self::remote::NodeKeyState;
+pub use self::remote::{NodeKeyState, PushedSeed};
 pub use self::seeding::{SeedOutcome, has_first_version};
 pub use self::signer_state::RootKey;
 use crate::config::{

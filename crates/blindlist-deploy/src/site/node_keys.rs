@@ -31,11 +31,14 @@ pub(super) struct KeyRequest {
     /// The serial that the keys were created for.
     #[serde(default)]
     key_serial: u16,
+    /// Whether the keys still await their first delegation on the host.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    is_pending: bool,
 }
 
 impl KeyRequest {
     pub fn create_delegation(&self, node: NodeId, not_after: u64) -> Delegation {
-        let Self { verifying_key, link_key, key_serial } = *self;
+        let Self { verifying_key, link_key, key_serial, .. } = *self;
         Delegation { node, verifying_key, link_key, not_after, key_serial }
     }
 }
@@ -57,6 +60,7 @@ impl NodeKeys {
             verifying_key: self.signing_key.derive_verifying_key(),
             link_key: self.link_key.derive_link_key(),
             key_serial: self.delegation.as_ref().map_or(self.key_serial, |signed| signed.get_unverified().key_serial),
+            is_pending: self.delegation.is_none(),
         }
     }
 
@@ -81,21 +85,25 @@ impl DeploymentDirectory {
     }
 
     /// Writes the node's key request, and returns its Ed25519 key. Keys that await their delegation are kept,
-    /// unless `mode` rotates and they are revoked.
+    /// unless `mode` rotates and they can get none.
     pub fn request_delegation(&self, node: NodeId, mode: KeyMode) -> Result<PublicKey, ApiError> {
         let [pending, installed] = self.get_key_files(node);
         let has_statement = self.get_root_file(node.party).exists() && self.get_key_statement_file(node.party).exists();
         let statement = has_statement.then(|| self.read_key_statement(node.party)).transpose()?;
         let needs_keys = match pending.exists().then(|| read_secret_toml::<NodeKeys>(&pending)).transpose()? {
             Some(keys) => {
-                let delegation = keys.create_request().create_delegation(node, 0);
-                mode == KeyMode::Rotate && statement.as_ref().is_some_and(|present| present.is_revoked(&delegation))
+                let request = keys.create_request();
+                let is_unusable = |statement: &KeyStatement| {
+                    statement.is_revoked(&request.create_delegation(node, 0))
+                        || self.reuses_key_serial(node, &request, statement)
+                };
+                mode == KeyMode::Rotate && statement.as_ref().is_some_and(is_unusable)
             }
             None => mode == KeyMode::Rotate || !installed.exists(),
         };
         if needs_keys {
             let [signing_key, link_key] = [(); 2].map(|()| SecretKey::generate(&mut OsRandom));
-            let key_serial = self.select_key_serial(node, statement.as_ref())?;
+            let key_serial = self.select_key_serial(node, statement.as_ref());
             replace_secret_toml(&pending, &NodeKeys { signing_key, link_key, key_serial, delegation: None })?;
         }
         let request =
@@ -103,14 +111,26 @@ impl DeploymentDirectory {
         replace_toml(&self.get_request_file(node), &request).map(|()| request.verifying_key)
     }
 
-    /// Returns the serial for new keys of `node`: its minimum in `statement`, and for a publisher at least the successor of its
-    /// delegation's. A publisher's key alone can change the list, so the signature of a new one must revoke it.
-    fn select_key_serial(&self, node: NodeId, statement: Option<&KeyStatement>) -> Result<u16, ApiError> {
+    /// Returns the serial for new keys of `node`: its minimum in `statement`, or for a publisher's later keys the next.
+    ///
+    /// A publisher's key alone can change the list, so the signature of a new one must revoke every earlier one. The
+    /// minimum may belong to a key that a site from a backup does not know.
+    fn select_key_serial(&self, node: NodeId, statement: Option<&KeyStatement>) -> u16 {
         let min_serial = statement.map_or(0, |statement| statement.get_min_key_serial(node));
-        if node.role != Role::Publisher || !self.get_delegation_file(node).exists() {
-            return Ok(min_serial);
+        let signed_serial = self.read_delegation(node).ok().map(|delegation| delegation.key_serial);
+        let is_first = signed_serial.is_none() && min_serial == 0;
+        if node.role != Role::Publisher || is_first {
+            return min_serial;
         }
-        Ok(min_serial.max(self.read_delegation(node)?.key_serial.saturating_add(1)))
+        min_serial.max(signed_serial.unwrap_or(0)).saturating_add(1)
+    }
+
+    /// Returns whether `request` is for a publisher's new key whose signature would leave an earlier key valid.
+    pub(super) fn reuses_key_serial(&self, node: NodeId, request: &KeyRequest, statement: &KeyStatement) -> bool {
+        node.role == Role::Publisher
+            && request.is_pending
+            && !self.read_delegation(node).is_ok_and(|signed| signed.verifying_key == request.verifying_key)
+            && request.key_serial < self.select_key_serial(node, Some(statement))
     }
 
     /// Joins the node's delegation with the pending or installed keys that it names, in the node's secret file.

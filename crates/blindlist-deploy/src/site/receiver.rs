@@ -68,7 +68,7 @@ fn apply_update(
     // The transfer of `seed` may stall, and the lock of each data directory covers it.
     drop(lock);
     if let Some(size_and_version) = update.seed {
-        let outcomes = site.store_seed_file(&update.nodes, seed, size_and_version)?;
+        let outcomes = site.store_seed_file(&update.nodes, seed, size_and_version, update.ignores_restore)?;
         states.iter_mut().zip(outcomes).for_each(|(state, outcome)| state.seed_outcome = outcome);
     }
     Ok(states)
@@ -144,11 +144,10 @@ impl DeploymentDirectory {
         }
         let is_delegated = signed.is_some_and(|signed| signed.get_unverified().verifying_key == key);
         let delegation = is_delegated.then(|| self.install_delegation(node, unix_seconds)).transpose()?;
-        let mut not_after = delegation.map(|delegation| delegation.not_after);
-        if is_delegated && mode == KeyMode::Rotate {
-            // The keys that a rotation replaces are the installed ones, so the result is a new request.
+        let not_after = delegation.map(|delegation| delegation.not_after).filter(|_| mode == KeyMode::Keep);
+        if is_delegated {
+            // The keys are no longer pending, and a rotation replaces the installed ones.
             self.request_delegation(node, mode)?;
-            not_after = None;
         }
         Ok(NodeKeyState { request: read_toml(&self.get_request_file(node))?, not_after, seed_outcome: None })
     }
@@ -169,6 +168,7 @@ mod tests {
                 nodes: Vec::new(),
                 key_mode: KeyMode::Keep,
                 seed: None,
+                ignores_restore: true,
             };
             apply_update(root.path(), &update, io::empty(), 0).map(drop)
         });

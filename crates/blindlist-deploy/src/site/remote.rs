@@ -20,7 +20,7 @@ use serde::{Deserialize, Serialize};
 
 use super::node_keys::KeyRequest;
 use super::{DeploymentDirectory, KeyMode, SeedOutcome, SitePlan, get_site_name};
-use crate::config::{read_text, replace_toml};
+use crate::config::{read_text, read_toml, replace_toml};
 use crate::map_in_parallel;
 use crate::reports::StatusReport;
 
@@ -45,6 +45,20 @@ pub(super) struct HostUpdate {
     pub key_mode: KeyMode,
     /// The size and the version of the seed file that follows.
     pub seed: Option<(u64, ShortVersionId)>,
+    /// Whether the seed file starts no history, even if the site has the certificate of its restore.
+    #[serde(default)]
+    pub ignores_restore: bool,
+}
+
+/// The seed file of a push.
+#[derive(Clone, Copy)]
+pub struct PushedSeed<'a> {
+    /// The file.
+    pub path: &'a Path,
+    /// The version in it.
+    pub version: ShortVersionId,
+    /// Whether the stores and publishers abandon their versions for the signed restore of `version`.
+    pub starts_restore: bool,
 }
 
 /// The newest keys of a node, as its host reports them.
@@ -73,7 +87,7 @@ impl DeploymentDirectory {
         plan: &SitePlan,
         (host, nodes): (&str, &[NodeId]),
         key_mode: KeyMode,
-        seed: Option<(&Path, ShortVersionId)>,
+        seed: Option<PushedSeed<'_>>,
     ) -> Result<Vec<NodeKeyState>, ApiError> {
         let mut files = BTreeMap::new();
         for path in self.list_host_files(host, nodes)?.into_iter().filter(|path| path.exists()) {
@@ -83,17 +97,17 @@ impl DeploymentDirectory {
         let open_seed = |path| {
             File::open(path).and_then(|file| Ok((file.metadata()?.len(), file))).map_err(wrap_file_error("read", path))
         };
-        let (seed_path, seed_version) = seed.unzip();
-        let (seed_size, seed) = seed_path.map(open_seed).transpose()?.unzip();
+        let (seed_size, seed_file) = seed.map(|seed| open_seed(seed.path)).transpose()?.unzip();
         let site_name = get_site_name(&plan.spec).into();
         let request = HostRequest::Update(HostUpdate {
             site_name,
             files,
             nodes: nodes.to_vec(),
             key_mode,
-            seed: seed_size.zip(seed_version),
+            seed: seed_size.zip(seed.map(|seed| seed.version)),
+            ignores_restore: !seed.is_some_and(|seed| seed.starts_restore),
         });
-        let states: Vec<NodeKeyState> = plan.send_request(host, &request, seed, nodes.len())?;
+        let states: Vec<NodeKeyState> = plan.send_request(host, &request, seed_file, nodes.len())?;
         for (&node, state) in nodes.iter().zip(&states) {
             replace_toml(&self.get_request_file(node), &state.request)?;
         }
@@ -104,13 +118,14 @@ impl DeploymentDirectory {
     ///
     /// It may not have received the statement yet, and then reports itself as ready.
     pub fn fetch_reports(&self, plan: &SitePlan) -> BTreeMap<NodeId, StatusReport> {
-        let (mut reports, trust) = (plan.fetch_reports(), self.read_trust().ok());
-        for report in reports.values_mut() {
-            // The node may still use an earlier delegation than the site's.
-            if let (Some((_, trust)), Some(server)) = (&trust, report.details.process.as_server())
-                && report.health.cause != Some(NotReadyCause::ReloadRequired)
-                && trust.is_revoked(&server.delegation)
-            {
+        let (mut reports, trust) = (plan.fetch_reports(|_| true), self.read_trust().ok());
+        for (&node, report) in &mut reports {
+            // The node may still use an earlier delegation than the site's, which it gets at its reload.
+            let delegation = match report.health.cause {
+                Some(NotReadyCause::ReloadRequired) => read_toml(&self.get_delegation_file(node)).ok(),
+                _ => report.details.process.as_server().map(|server| server.delegation.clone()),
+            };
+            if trust.as_ref().zip(delegation).is_some_and(|((_, trust), delegation)| trust.is_revoked(&delegation)) {
                 (report.health.is_ready, report.health.cause) = (false, Some(NotReadyCause::KeyRevoked));
             }
         }
@@ -134,8 +149,8 @@ impl DeploymentDirectory {
 }
 
 impl SitePlan {
-    /// Returns the report of each node that responds. Loopback endpoints of other machines need `remote_command`.
-    pub(super) fn fetch_reports(&self) -> BTreeMap<NodeId, StatusReport> {
+    /// Returns the report of each selected node that responds. Loopback endpoints of other machines need `remote_command`.
+    pub(super) fn fetch_reports(&self, is_selected: impl Fn(NodeId) -> bool) -> BTreeMap<NodeId, StatusReport> {
         let fetch_host_reports = |(host, nodes): (&str, Vec<NodeId>)| {
             let addresses = nodes.iter().map(|&node| self.get_management_address(node));
             let is_local = || UdpSocket::bind((self.get_host_ip(nodes[0]), 0)).is_ok();
@@ -148,7 +163,7 @@ impl SitePlan {
             };
             nodes.into_iter().zip(reports)
         };
-        let reports = map_in_parallel(self.group_by_host(|_| true), fetch_host_reports).into_iter().flatten();
+        let reports = map_in_parallel(self.group_by_host(is_selected), fetch_host_reports).into_iter().flatten();
         // A node of another generation may hold the port.
         let is_own = |node: NodeId, report: &StatusReport| {
             let server = report.details.process.as_server();

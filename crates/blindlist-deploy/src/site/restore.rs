@@ -8,7 +8,30 @@ use blindlist_protocol::{HistoryCertificate, Manifest, NodeId, Party, RestoreDec
 use super::remote::HostRequest;
 use super::{DeploymentDirectory, RootKey, SitePlan, get_site_name};
 use crate::config::{NodeFile, read_toml, replace_toml};
+use crate::restore::check_later_versions;
 use crate::{StoredHistory, create_restore_declaration, map_in_parallel};
+
+impl SitePlan {
+    /// Fails if the restore of `declaration` would now abandon a version of the party's stores or publishers.
+    pub fn check_restore(&self, declaration: &RestoreDeclaration) -> Result<(), ApiError> {
+        let mut nodes = self.fetch_histories();
+        nodes.retain(|(_, history)| history.is_none_or(|history| history.serial < declaration.serial));
+        check_later_versions(declaration.base, &nodes)
+    }
+
+    /// Returns the history of each store or publisher, or `None` if its host does not answer.
+    fn fetch_histories(&self) -> Vec<(NodeId, Option<StoredHistory>)> {
+        let query_host = |(host, nodes): (&str, Vec<NodeId>)| {
+            let request =
+                HostRequest::GetHistories { site_name: get_site_name(&self.spec).into(), nodes: nodes.clone() };
+            // The command has printed the cause of a failure.
+            let histories = self.send_request(host, &request, None, nodes.len());
+            nodes.iter().copied().zip(histories.unwrap_or_else(|_| vec![None; nodes.len()])).collect::<Vec<_>>()
+        };
+        let hosts = self.group_by_host(|node| matches!(node.role, Role::Store | Role::Publisher));
+        map_in_parallel(hosts, query_host).concat()
+    }
+}
 
 impl DeploymentDirectory {
     /// Asks the party's stores or publishers what they hold, and writes the request to restore `base`.
@@ -21,15 +44,7 @@ impl DeploymentDirectory {
         min_serial: u16,
         discards_later_versions: bool,
     ) -> Result<RestoreDeclaration, ApiError> {
-        let query_host = |(host, nodes): (&str, Vec<NodeId>)| {
-            let request =
-                HostRequest::GetHistories { site_name: get_site_name(&plan.spec).into(), nodes: nodes.clone() };
-            // The command has printed the cause of a failure.
-            let histories = plan.send_request(host, &request, None, nodes.len());
-            nodes.iter().copied().zip(histories.unwrap_or_else(|_| vec![None; nodes.len()])).collect::<Vec<_>>()
-        };
-        let hosts = plan.group_by_host(|node| matches!(node.role, Role::Store | Role::Publisher));
-        let (nodes, trust) = (map_in_parallel(hosts, query_host).concat(), self.read_trust()?.1);
+        let (nodes, trust) = (plan.fetch_histories(), self.read_trust()?.1);
         let signed_serial =
             self.read_signed_restore(plan.file.party)?.map_or(0, |signed| signed.get_unverified().serial);
         let base_serial = u16::try_from(base.get_history_serial()).unwrap_or(u16::MAX);

@@ -122,7 +122,8 @@ impl DeploymentDirectory {
     /// Returns the nodes whose requested key is revoked or replaced.
     pub fn list_revoked_nodes(&self, key: &RootKey, plan: &SitePlan) -> Result<Vec<NodeId>, ApiError> {
         let state = SignerState::open(self, key, plan.file.party)?;
-        let is_revoked = |&node: &NodeId| self.read_request(node, 0).is_ok_and(|request| state.is_revoked(&request));
+        let is_revoked =
+            |&node: &NodeId| self.read_request(node).is_ok_and(|request| state.refuses_request(node, &request));
         Ok(plan.iter_nodes().map(|(node, _)| node).filter(is_revoked).collect())
     }
 
@@ -139,11 +140,12 @@ impl DeploymentDirectory {
         // A restored site regains its statement even if a request is outdated, since only a push can replace that.
         key.get_secret(self, plan.file.party)?;
         let mut state = SignerState::open(self, key, plan.file.party)?;
-        let delegations =
-            nodes.iter().map(|&node| self.read_request(node, not_after)).collect::<Result<Vec<_>, _>>()?;
-        for delegation @ &Delegation { node, key_serial, .. } in &delegations {
+        let mut delegations = Vec::new();
+        for &node in nodes {
+            let request = self.read_request(node)?;
+            let delegation @ Delegation { key_serial, .. } = request.create_delegation(node, not_after);
             let create_error = |message: &str| create_invalid_file_error(&self.get_request_file(node), message);
-            if state.is_revoked(delegation) {
+            if state.refuses_request(node, &request) {
                 return Err(create_error(
                     "its key is revoked or replaced; fetch its host's key with `init push`, or create another with --rotate",
                 ));
@@ -156,12 +158,13 @@ impl DeploymentDirectory {
                     node.party
                 )));
             }
-            state.statement.raise_min_key_serial(node, key_serial);
+            state.record_delegation(&delegation);
             if let Ok(previous) = self.read_delegation(node)
                 && previous.verifying_key != delegation.verifying_key
             {
                 state.mark_replaced(&previous);
             }
+            delegations.push(delegation);
         }
         // First, so that no delegation exists that a later revocation would miss.
         state.save_files(&key.root_key)?;
@@ -171,9 +174,8 @@ impl DeploymentDirectory {
         Ok(delegations)
     }
 
-    /// Returns the delegation that `node` has requested, with the expiry `not_after`.
-    fn read_request(&self, node: NodeId, not_after: u64) -> Result<Delegation, ApiError> {
-        Ok(read_toml::<KeyRequest>(&self.get_request_file(node))?.create_delegation(node, not_after))
+    fn read_request(&self, node: NodeId) -> Result<KeyRequest, ApiError> {
+        read_toml(&self.get_request_file(node))
     }
 
     fn read_roots(&self) -> Result<Roots, ApiError> {

@@ -31,7 +31,7 @@ pub enum SeedOutcome {
     #[strum(to_string = "keeps its later versions {oldest} to {newest}")]
     Superseded { oldest: u64, newest: u64 },
     #[strum(
-        to_string = "has versions {oldest} to {newest}, without the seed file's; declare a restore with `init restore`, or stop it and move its data directory away"
+        to_string = "has versions {oldest} to {newest}, without the seed file's; declare a restore with `init restore` and pass --restore, or stop it and move its data directory away"
     )]
     OtherHistory { oldest: u64, newest: u64 },
     #[strum(to_string = "is running, and reads a seed file only at its start; stop it")]
@@ -61,7 +61,8 @@ fn select_outcome(files: &[(ShortVersionId, bool)], seed: ShortVersionId, is_run
 impl DeploymentDirectory {
     /// Gives the seed file of `version` to each of `nodes` that is stopped and has no saved version.
     ///
-    /// If the site has the certificate of its restore, the versions of an earlier history do not count.
+    /// Unless `ignores_restore`, they also get the site's certificate of its restore, and the versions of an earlier
+    /// history do not count.
     ///
     /// Returns an outcome for each store and publisher. A worker without the file downloads its table.
     pub(super) fn store_seed_file(
@@ -69,8 +70,10 @@ impl DeploymentDirectory {
         nodes: &[NodeId],
         mut seed: impl Read,
         (size, version): (u64, ShortVersionId),
+        ignores_restore: bool,
     ) -> Result<Vec<Option<SeedOutcome>>, ApiError> {
-        let certificate = self.read_history_certificate(|declaration| version == declaration.base.into())?;
+        let certificate =
+            self.read_history_certificate(|declaration| !ignores_restore && version == declaration.base.into())?;
         let (trust, mut previous_path) = (self.read_trust()?.1, None);
         let mut store_file = |role: Role, directory: &Path| {
             // The lock keeps the node from starting until it has the file.

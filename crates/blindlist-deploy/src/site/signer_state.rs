@@ -7,10 +7,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Component, Path, PathBuf};
 
 use blindlist_api::ApiError;
-use blindlist_protocol::{Delegation, KeyId, KeyStatement, MinKeySerial, Party, SecretKey, Signed, get_key_id};
+use blindlist_protocol::{
+    Delegation, KeyId, KeyStatement, MinKeySerial, NodeId, Party, Role, SecretKey, Signed, get_key_id,
+};
 use blindlist_runtime::OsRandom;
 use serde::{Deserialize, Serialize};
 
+use super::node_keys::KeyRequest;
 use super::{DeploymentDirectory, SitePlan, get_site_name};
 use crate::config::{create_invalid_file_error, read_secret_toml, read_toml, replace_toml};
 
@@ -27,6 +30,9 @@ struct StateFile {
     /// The serial of the newest signed directory, by site name.
     #[serde(default)]
     directory_serials: BTreeMap<String, u32>,
+    /// The key that each publisher's minimum serial belongs to, by node name.
+    #[serde(default)]
+    publisher_keys: BTreeMap<String, KeyId>,
 }
 
 /// The contents of a root key file.
@@ -113,6 +119,21 @@ impl<'a> SignerState<'a> {
     /// Returns whether any root of the party has revoked or replaced `delegation`.
     pub fn is_revoked(&self, delegation: &Delegation) -> bool {
         self.statement.is_revoked(delegation) || self.file.revoked_keys.contains(&get_key_id(&delegation.verifying_key))
+    }
+
+    /// Returns whether the key of `request` is revoked or replaced, or would be a publisher's second valid one.
+    pub fn refuses_request(&self, node: NodeId, request: &KeyRequest) -> bool {
+        let is_recorded = self.file.publisher_keys.get(&node.to_string()) == Some(&get_key_id(&request.verifying_key));
+        self.is_revoked(&request.create_delegation(node, 0))
+            || !is_recorded && self.site.reuses_key_serial(node, request, &self.statement)
+    }
+
+    /// Makes the serial of `delegation` the minimum of its node.
+    pub fn record_delegation(&mut self, &Delegation { node, verifying_key, key_serial, .. }: &Delegation) {
+        self.statement.raise_min_key_serial(node, key_serial);
+        if node.role == Role::Publisher {
+            self.file.publisher_keys.insert(node.to_string(), get_key_id(&verifying_key));
+        }
     }
 
     /// Signs the statement with `root`, unless it is empty, and writes the file and then the site's statement.

@@ -6,12 +6,12 @@ use std::io::{BufWriter, Read, Write};
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use blindlist_api::local_socket::write_message;
 use blindlist_deploy::config::{NodeFile, read_toml};
 use blindlist_deploy::durable_file::{PUBLIC_MODE, replace_file};
-use blindlist_deploy::{StoreDirectories, confirm_newest_version};
-use blindlist_protocol::{Operator, Trust};
+use blindlist_deploy::{StoreDirectories, confirm_newest_version, find_running_publisher};
+use blindlist_protocol::{Manifest, NodeId, Operator, Role, Trust};
 use blindlist_runtime::read_clock;
 use blindlist_server::verify_seed_file;
 use blindlist_sources::{Provenance, ProvenanceReader, remove_freeze};
@@ -51,8 +51,13 @@ impl StoreArguments {
                 paths: vec![file.data_directory],
             });
         }
-        let cluster = LocalCluster::open(self.dir.as_ref().context("expected --dir or --config")?)?;
-        Ok(cluster.get_store_directories(self.operator.map(|operator| Operator::BOTH[operator as usize]))?)
+        Ok(self
+            .open_cluster()?
+            .get_store_directories(self.operator.map(|operator| Operator::BOTH[operator as usize]))?)
+    }
+
+    fn open_cluster(&self) -> Result<LocalCluster> {
+        Ok(LocalCluster::open(self.dir.as_ref().context("expected --dir or --config")?)?)
     }
 }
 
@@ -66,9 +71,12 @@ pub struct Arguments {
     /// Write a signed seed file, from which an empty store or publisher starts, instead of the records; - is stdout
     #[arg(long, value_name = "FILE")]
     seed_file: Option<PathBuf>,
-    /// Also write the state of the feeds and the allowlist to this file, for `init seed --feed-state`; needs `feeds freeze` or --version
+    /// Also write the state of the feeds and the allowlist to this file, for `init seed --feed-state`; needs `feeds freeze`, or --version and no running publisher
     #[arg(long, value_name = "FILE", conflicts_with = "seed_file")]
     feed_state: Option<PathBuf>,
+    /// Write --feed-state although nothing shows that --version is the last one that the deployment will have saved
+    #[arg(long, requires_all = ["feed_state", "version"])]
+    discard_later_versions: bool,
     /// Add each record's url, sources and first_listed; `publish` reads that output
     #[arg(long, conflicts_with = "seed_file")]
     urls: bool,
@@ -111,7 +119,8 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
         Some(path) => {
             let bytes = stores.read_seed_file(number)?;
             let manifest = verify_seed_file(&stores.trust, &bytes, read_clock().unix_seconds)?;
-            write_seed_file(path, &bytes).with_context(|| format!("cannot write {}", path.display()))?;
+            write_seed_file(path, &bytes, &manifest, &stores)
+                .with_context(|| format!("cannot write {}", path.display()))?;
             manifest
         }
         None => {
@@ -124,6 +133,11 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
                      --version {} if no publisher can run",
                     contents.version.id().number
                 );
+                if let Some(number) = arguments.version.filter(|_| !arguments.discard_later_versions) {
+                    check_last_version(&arguments.stores, &stores, number, unfrozen.is_some()).with_context(|| {
+                        format!("the new deployment may lack changes after version {number}; --discard-later-versions accepts that")
+                    })?;
+                }
                 write_feed_state(path, &contents.table, unfrozen.as_ref().unwrap_or(&contents.metadata))
                     .with_context(|| format!("cannot write {}", path.display()))?;
             }
@@ -136,6 +150,26 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
     };
     print_progress(format_args!("exported version {} with {} records", manifest.number, manifest.record_count));
     Ok(ExitCode::SUCCESS)
+}
+
+/// Fails unless `number` is the newest version, and it `is_frozen` or no publisher runs that could add another.
+fn check_last_version(
+    arguments: &StoreArguments,
+    stores: &StoreDirectories,
+    number: u64,
+    is_frozen: bool,
+) -> Result<()> {
+    let path = match &arguments.config {
+        Some(path) => path.clone(),
+        None => arguments.open_cluster()?.get_config_path(NodeId::new(Operator::A, Role::Store, 0)),
+    };
+    let file = NodeFile::read(&path)?;
+    if !is_frozen && let Some(publisher) = find_running_publisher(&file, stores)? {
+        bail!("{publisher} runs; stop it and export from a store, or run `feeds freeze`");
+    }
+    let newest = confirm_newest_version(&file, stores)?;
+    ensure!(newest == number, "the newest version is {newest}");
+    Ok(())
 }
 
 fn print_records(table: &Table, mut reader: Option<ProvenanceReader<'_>>) -> Result<()> {
@@ -161,8 +195,8 @@ pub fn is_seed_file(path: &Path) -> Result<bool> {
     Ok(prefix == SEED_FILE_PREFIX)
 }
 
-/// Replaces nothing but an earlier seed file, which stays whole if the write fails.
-fn write_seed_file(path: &Path, bytes: &[u8]) -> Result<()> {
+/// Replaces nothing but the seed file of an ancestor of `manifest`, which stays whole if the write fails.
+fn write_seed_file(path: &Path, bytes: &[u8], manifest: &Manifest, stores: &StoreDirectories) -> Result<()> {
     if path == "-" {
         return print_bytes(bytes);
     }
@@ -172,5 +206,13 @@ fn write_seed_file(path: &Path, bytes: &[u8]) -> Result<()> {
         return Ok(fs::write(path, bytes)?);
     }
     ensure!(is_seed_file(path)?, "it exists and is not a seed file");
+    if let Ok(present) = verify_seed_file(&stores.trust, &fs::read(path)?, read_clock().unix_seconds) {
+        ensure!(
+            !stores.is_outside_ancestry(present.compute_id(), manifest.number),
+            "it has version {}, from which version {} does not descend, and may be its only copy; use another file",
+            present.number,
+            manifest.number
+        );
+    }
     Ok(replace_file(&path.canonicalize()?, bytes, PUBLIC_MODE)?)
 }

@@ -18,7 +18,8 @@ fn planned_fleet_answers_at_the_listed_targets_and_ports() {
     wait_until("the URL is listed", || check().exit_code == Some(1));
 
     let mut expected_sockets = BTreeSet::new();
-    for (path, text) in rehearsal.read_files("/prometheus/*.json") {
+    let target_files = rehearsal.read_files("/prometheus/*.json");
+    for (path, text) in target_files.into_iter().filter(|(path, _)| !path.starts_with("hosts/")) {
         let (party, host) = path.trim_end_matches(".json").split_once("/g1/prometheus/").unwrap();
         for group in serde_json::from_str::<Vec<Value>>(&text).unwrap() {
             let address = group["targets"][0].as_str().unwrap();
@@ -28,7 +29,8 @@ fn planned_fleet_answers_at_the_listed_targets_and_ports() {
                 group["labels"],
                 json!({ "node": name, "role": name.get_role_name(), "party": party, "host": host, "generation": "1" })
             );
-            let node = NodeFile::load(&rehearsal.get_path(&format!("{party}/g1/nodes/{name}/config.toml"))).unwrap();
+            let node =
+                NodeFile::load(&rehearsal.get_path(&format!("hosts/{host}/g1/nodes/{name}/config.toml"))).unwrap();
             let sockets = node.get_bind_addresses().unwrap().into_iter();
             expected_sockets.extend(sockets.map(|socket| format!("{host},{},udp,{}", socket.ip(), socket.port())));
         }

@@ -8,24 +8,30 @@ use crate::rehearsal::{Rehearsal, get_commands};
 #[test]
 fn secrets_are_private_stay_with_their_party_and_are_never_printed() {
     let rehearsal = Rehearsal::start("");
-    let script = "blindlist init keys --dir a/g1 --rotate a-store-0; blindlist init install --dir a/g1
+    let script = "on_host a-0 blindlist init keys --dir g1 --rotate a-store-0
+                  on_host a-0 blindlist init install --dir g1 --host a-0
                   for party in publisher a b; do blindlist status --json --dir $party/g1 --wait 60; done";
     let outcome = rehearsal.run_script(script).expect_exit_code(0);
     let mut files = rehearsal.read_files(".toml");
     let is_secret = |path: &String| path.ends_with("secret.toml") || path.contains("/offline/");
     let secret_files: Vec<_> = files.extract_if(.., |path, _| is_secret(path)).collect();
-    assert_eq!(secret_files.len(), 3 + 2 + 23 + 1, "roots, ticket keys, nodes and one pending key");
+    assert_eq!(
+        secret_files.len(),
+        3 + 2 * 3 + 23 + 1,
+        "roots, the ticket keys of sites and hosts, nodes and one pending key"
+    );
     let public_text: String = files
         .into_values()
         .chain(rehearsal.read_files(".log").into_values())
         .chain([outcome.stdout, outcome.stderr])
         .collect();
+    let get_party = |path: &str| path.trim_start_matches("hosts/").split(['/', '-']).next().map(String::from);
     for (path, text) in &secret_files {
         assert_eq!(rehearsal.get_path(path).metadata().unwrap().permissions().mode() & 0o777, 0o600, "{path}");
         // The delegation, which is public, follows the keys in a table of its own.
         let keys: Vec<_> = text.split('[').next().unwrap().split('"').skip(1).step_by(2).collect();
         assert!(!keys.is_empty() && keys.iter().all(|key| key.len() == 64), "{path}");
-        let other_parties = secret_files.iter().filter(|(other, _)| other.split('/').next() != path.split('/').next());
+        let other_parties = secret_files.iter().filter(|(other, _)| get_party(other) != get_party(path));
         for text in other_parties.map(|(_, text)| text).chain([&public_text]) {
             assert!(keys.iter().all(|key| !text.contains(key)), "a key of {path} is in another file");
         }
@@ -53,10 +59,10 @@ fn mistakes_are_refused_and_change_no_file() {
         ("init delegate --dir a/g1 --root-key a/offline/root.toml --not-after 5", "expected a Unix time after"),
         ("init directory --dir publisher/g1 --root-key publisher/offline/root.toml", "has no directory"),
         ("init keys --dir a/g1 --rotate b-store-0", "no node matches"),
-        ("init seed --dir publisher/g1 --export /dev/null --output seed", "has no record"),
-        ("init seed --dir publisher/g1 --export a/g1/site.toml --output seed", "line 1"),
+        ("init seed --dir hosts/publisher/g1 --export /dev/null --output seed", "has no record"),
+        ("init seed --dir hosts/publisher/g1 --export a/g1/site.toml --output seed", "line 1"),
         (
-            r#"init seed --dir publisher/g1 --output seed --export <(printf '{"hash":"%064d","threat_type":"other","detail":""}\n')"#,
+            r#"init seed --dir hosts/publisher/g1 --output seed --export <(printf '{"hash":"%064d","threat_type":"other","detail":""}\n')"#,
             "pass --feed-state",
         ),
         ("status --dir a/g1 --host a-7", "no node is on host"),
@@ -79,7 +85,7 @@ fn mistakes_are_refused_and_change_no_file() {
     check_invalid_site_files(&rehearsal);
     // Repeating the steps that are not refused keeps every key.
     rehearsal
-        .run_script("rm -r a/copy; cd a/g1; for step in configure keys install; do blindlist init $step; done")
+        .run_script("rm -r a/copy; cd hosts/a-0/g1; for step in install keys; do blindlist init $step --host a-0; done; blindlist init configure --dir ../../../a/g1")
         .expect_exit_code(0);
     assert!(before == rehearsal.read_files(".toml"));
 }
@@ -103,7 +109,7 @@ fn check_invalid_site_files(rehearsal: &Rehearsal) {
         ),
         ("sed -i 's/, .a-worker-4.//; s/worker-3/worker-{3..4}/' site.toml", "push", "a-worker-3 and a-worker-4"),
         ("sed -i 's/^a-2/-a/' site.toml", "push", "expected a host name"),
-        ("sed -i 's/on_host /on_host b-/' site.toml", "push", "is a site of party \"b\""),
+        ("sed -i 's/BLINDLIST_HOST/{BLINDLIST_HOST:+b-0}/' site.toml", "push", "is a site of party \"b\""),
         ("sed -i /^a-2/d site.toml", "configure", "no host runs a-store-2"),
         ("sed -i 's/^base_port.*/base_port = 65530/' site.toml", "configure", "base_port 65530"),
         (
@@ -114,7 +120,9 @@ fn check_invalid_site_files(rehearsal: &Rehearsal) {
         ("printf '[settings]\\ndata_shard = 3' >>site.toml", "configure", "unknown field"),
     ];
     for (change, arguments, expected) in cases {
-        let script = format!("rm -rf a/copy; cp -a a/g1 a/copy; cd a/copy; {change}; blindlist init {arguments}");
+        let script = format!(
+            "rm -rf a/copy; cp -a a/g1 a/copy; cp -a hosts/a-0/g1/nodes a/copy; cd a/copy; {change}; blindlist init {arguments}"
+        );
         rehearsal.run_script(&script).expect_error(expected);
     }
 }
@@ -124,11 +132,11 @@ fn reload_of_an_invalid_or_incompatible_file_keeps_the_previous_configuration() 
     let rehearsal = Rehearsal::start("");
     let cases = [
         (
-            "sed -i 's/^reply_delay_ms.*/reply_delay_ms = 200/' a/g1/topology.toml; reload_nodes a",
+            "sed -i 's/^reply_delay_ms.*/reply_delay_ms = 200/' hosts/a-0/g1/topology.toml; reload_nodes a",
             "a-worker-0",
             "settings needs a restart",
         ),
-        ("echo '[' >a/g1/topology.toml; reload_nodes a", "a-frontend-0", "invalid file"),
+        ("echo '[' >hosts/a-0/g1/topology.toml; reload_nodes a", "a-frontend-0", "invalid file"),
         ("echo '[' >user/client.toml", "agent", "invalid file"),
     ];
     for (script, name, expected) in cases {

@@ -48,7 +48,8 @@ fn renewal_revocation_and_root_rotation_restart_no_node_and_refuse_no_check() {
             reports.all(|report| report["delegation_not_after"] == not_after)
         });
         renew("");
-        rehearsal.run_sections(&["Renew", "Rotate online keys", "A stolen key"]);
+        rehearsal.run_sections(&["Renew", "Rotate online keys"]);
+        rehearsal.run_script(&["trusted_host=a-0\n", get_commands("A stolen key")].concat()).expect_exit_code(0);
         wait_until("the other nodes and the agent have left the revoked ones", || {
             let reports = get_details(&rehearsal, "a/g1");
             reports["a-store-2"]["responsive_worker_count"] == 4
@@ -62,13 +63,16 @@ fn renewal_revocation_and_root_rotation_restart_no_node_and_refuse_no_check() {
             let output = rehearsal.run_script("blindlist status --dir a/g1 a-store-2").expect_exit_code(1).stdout;
             output.contains("would leave 1 ready stores")
         });
+        rehearsal
+            .run_script("blindlist init push --dir a/g1 a-worker-1; reload_nodes a a-worker-1")
+            .expect_exit_code(2);
         rehearsal.run_script("reload_nodes a a-worker-1").expect_exit_code(0);
         wait_until("a revoked node is neither ready nor safe to stop", || {
             // This copy of the site predates the revocation, so the cause is the node's own.
             let output = rehearsal.run_script("blindlist status --dir a/medium/g1 a-worker-1").stdout;
             output.contains("the key is revoked") && output.contains("a-worker-1 cannot start again")
         });
-        rehearsal.run_script("sign_offline a").expect_error("its key is revoked");
+        rehearsal.expect_partial_failure("sign_offline a", "its key is revoked");
         wait_until("the short delegations have expired", || read_clock().unix_seconds > not_after);
         rehearsal.run_sections(&["Replace the stolen key"]);
         wait_until("the nodes are back", || {
@@ -83,13 +87,14 @@ fn renewal_revocation_and_root_rotation_restart_no_node_and_refuse_no_check() {
 #[test]
 fn publisher_cannot_publish_with_its_rotated_out_key() {
     let rehearsal = Rehearsal::start("");
-    rehearsal.run_script("cp -a publisher/g1 previous-site").expect_exit_code(0);
+    rehearsal.run_script("cp -a hosts/publisher/g1 previous-site").expect_exit_code(0);
     rehearsal.run_sections(&["Rotate online keys"]);
     publish_and_check(&rehearsal, "user", "new-key.example");
     let count_rejections =
         || get_details(&rehearsal, "b/g1")["b-store-0"]["replica"]["links"]["unauthorized"].as_u64().unwrap();
     let rejection_count = count_rejections();
-    let script = "erase_data publisher; rm -r publisher/g1; mv previous-site publisher/g1; start_nodes publisher";
+    let script =
+        "erase_data publisher; rm -r hosts/publisher/g1; mv previous-site hosts/publisher/g1; start_nodes publisher";
     rehearsal.run_script(script).expect_exit_code(0);
     wait_until("a store rejects its handshakes", || count_rejections() > rejection_count + 20);
     let script = format!("blindlist publish {PUBLISHER_CONFIG} --timeout 3 --update <(echo old-key.example)");

@@ -5,6 +5,7 @@ mod deployment;
 #[path = "../cli/harness.rs"]
 mod harness;
 mod init;
+mod interruptions;
 mod keys;
 mod load;
 mod metrics;

@@ -101,7 +101,7 @@ fn every_role_exports_the_documented_metrics_and_they_follow_faults() {
     // Its cache holds the listed URL, so this shows that the canary bypasses it.
     wait_until("the canary is refused", || count_checks("listed", "refused") > refusal_count + 4.0);
 
-    rehearsal.run_script("rm -r a/data/g1/a-worker-0; start_nodes a a-worker-0").expect_exit_code(0);
+    rehearsal.run_script("rm -r hosts/a-0/data/g1/a-worker-0; start_nodes a a-worker-0").expect_exit_code(0);
     wait_until("the frontend is healthy again", || fetch_path(frontend, "/health").0 == 200);
     assert_eq!(fetch_value(servers["a-worker-0"], "lane_backlog_bytes", ""), 0.0);
 }
@@ -189,7 +189,7 @@ fn node_with_an_expired_delegation_is_not_ready_and_may_stop_only_after_a_renewa
     let install_delegation = |validity: &str, next_command: &str| {
         let script = format!(
             "blindlist init delegate --dir a/g1 --root-key a/offline/root.toml {validity} a-worker-0
-             blindlist init install --dir a/g1 a-worker-0; {next_command}"
+             blindlist init push --dir a/g1 a-worker-0; {next_command}"
         );
         rehearsal.run_script(&script).expect_exit_code(0);
     };

@@ -60,6 +60,18 @@ impl Rehearsal {
         Self::start_from_plan(SMALL_PLAN, spec_options)
     }
 
+    /// Like [`start`](Self::start), with a pool of three workers and three frontend groups at each operator.
+    pub fn start_pool() -> Self {
+        let plan = SMALL_PLAN
+            .replace(", '$party-worker-3'", ", '$party-frontend-3', '$party-frontend-4'")
+            .replace(", '$party-worker-4'", "")
+            .replace(", '$party-worker-5'", ", '$party-frontend-2', '$party-frontend-5'");
+        Self::start_from_plan(
+            &plan,
+            "--pool-workers 3 --set settings.groups_per_cell=3 --set settings.leases_per_group=4",
+        )
+    }
+
     /// Like [`start`](Self::start), with the plan that `plan_script` writes.
     pub fn start_from_plan(plan_script: &str, spec_options: &'static str) -> Self {
         let rehearsal = Self::new(spec_options);
@@ -80,8 +92,7 @@ impl Rehearsal {
         let template = create_command("");
         let binary_directory = Path::new(template.get_program()).parent().unwrap();
         let mut command = Command::new("bash");
-        // The manual's loops end with `break` after a failure, so that they do not close an interactive shell.
-        let script = format!("break() {{ exit 1; }}\n{}{script}", get_commands("Set up the shell"));
+        let script = [get_commands("Set up the shell"), script].concat();
         command.args(["-euo", "pipefail", "-c", &script]);
         command.envs(template.get_envs().filter_map(|(name, value)| Some((name, value?))));
         command.env("PATH", format!("{}:{}", binary_directory.display(), std::env::var("PATH").unwrap()));
@@ -94,6 +105,13 @@ impl Rehearsal {
     #[track_caller]
     pub fn run_sections(&self, headings: &[&str]) -> Outcome {
         self.run_script(&headings.iter().copied().map(get_commands).collect::<String>()).expect_exit_code(0)
+    }
+
+    /// Runs `script`, and expects it to do its work except for the hosts or nodes in the `expected` message.
+    #[track_caller]
+    pub fn expect_partial_failure(&self, script: &str, expected: &str) {
+        let outcome = self.run_script(script).expect_exit_code(1);
+        assert!(outcome.stderr.contains(expected), "expected {expected:?}: {outcome:?}");
     }
 
     /// Returns the report of each node of the site `PARTY/SITE` that responds, by name.

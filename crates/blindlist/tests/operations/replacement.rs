@@ -56,3 +56,24 @@ fn new_deployment_serves_the_list_and_keeps_the_allowlist_and_the_old_one_confir
     let report = run_script(&publish("listed-8.example")).expect_exit_code(0).parse_lines().remove(0);
     assert_eq!(report["allowlisted"][0], "listed-8.example/");
 }
+
+#[test]
+fn export_of_a_list_that_is_not_frozen_needs_the_newest_version_and_no_publisher() {
+    let rehearsal = Rehearsal::start("");
+    let publish = format!("blindlist publish {CONFIG} --update <(echo new.example)");
+    let number = rehearsal.run_script(&publish).expect_exit_code(0).parse_lines()[0]["version"].as_u64().unwrap();
+    let run_on_store = |arguments: &str| {
+        rehearsal
+            .run_script(&format!("on_host a-0 blindlist export --config g1/nodes/a-store-0/config.toml {arguments}"))
+    };
+    wait_until("the store has the version", || run_on_store(&format!("--version {number}")).exit_code == Some(0));
+    let export = |options: &str| run_on_store(&format!("--feed-state $(mktemp -u -p .) --version {options}"));
+    export(&number.to_string()).expect_error("publisher-0 runs");
+    rehearsal.run_script("stop_nodes publisher").expect_exit_code(0);
+    wait_until("the store misses the publisher", || !export("1").stderr.contains("publisher-0 runs"));
+    export("1").expect_error(&format!("the newest version is {number}"));
+    assert_eq!(export(&number.to_string()).expect_exit_code(0).stdout.lines().count(), 5001);
+    rehearsal.run_script("stop_nodes a").expect_exit_code(0);
+    export(&number.to_string()).expect_error("may lack changes");
+    export(&format!("{number} --discard-later-versions")).expect_exit_code(0);
+}

@@ -19,7 +19,7 @@ fn empty_nodes_start_no_list_and_take_the_backup_beside_other_files() {
     let rehearsal = Rehearsal::start("");
     rehearsal.run_sections(&["Back up"]);
     let script = format!(
-        "directories=$(ls -d */data/g1/*/data); {ERASE_DATA}
+        "directories=$(ls -d hosts/*/data/g1/*/data); {ERASE_DATA}
         for directory in $directories; do mkdir -p $directory/lost+found; done
         for party in publisher a b; do start_nodes $party; done"
     );
@@ -57,7 +57,8 @@ fn restore_needs_all_three_signatures_and_consent_to_the_loss_of_later_versions(
     rehearsal.run_sections(&["Back up"]);
     let lost_number = publish_version(&rehearsal);
     let request = "blindlist init restore --dir publisher/g1 --seed publisher/g1/public/backup.seed";
-    let push = PUSH_BACKUP.replace("a/g1", "publisher/g1");
+    let push = PUSH_BACKUP.replace("a/g1", "publisher/g1 --restore");
+    rehearsal.run_script(&push.replace("--restore", "")).expect_error("takes only with --restore");
     rehearsal.run_script(&push).expect_error("no restore of it is declared");
     rehearsal.run_script(request).expect_error(&format!("publisher-0 has version {lost_number}"));
 
@@ -71,7 +72,7 @@ fn restore_needs_all_three_signatures_and_consent_to_the_loss_of_later_versions(
     let options = "restore_options='--serial 129 --discard-later-versions'";
     rehearsal.run_script(&format!("{options}\n{}", get_commands("Restore"))).expect_exit_code(0);
     assert_eq!(publish_version(&rehearsal), (129 << 40) + 1);
-    assert!(rehearsal.get_path("a/data/g1/a-store-0/data/abandoned-before-129").is_dir());
+    assert!(rehearsal.get_path("hosts/a-0/data/g1/a-store-0/data/abandoned-before-129").is_dir());
 }
 
 #[test]
@@ -93,13 +94,45 @@ fn export_of_the_newest_version_needs_the_confirmation_of_a_running_node() {
     let rehearsal = Rehearsal::start("");
     let script = format!("stop_nodes a a-store-0; blindlist publish {PUBLISHER} --update <(echo new.example)");
     rehearsal.run_script(&script).expect_exit_code(0);
-    let export = "blindlist export --config a/g1/nodes/a-store-0/config.toml";
+    let export = "blindlist export --config hosts/a-0/g1/nodes/a-store-0/config.toml";
     rehearsal.run_script(export).expect_error("may be outdated");
     let outcome = rehearsal.run_script(&format!("{export} --version 1")).expect_exit_code(0);
     assert!(outcome.stderr.contains("exported version 1 with 5000 records"), "{}", outcome.stderr);
 
     // A running node whose directory lacks its newest version, as after a full disk.
-    let script = "cd a/g1/nodes/a-store-1; sed s,a-store-1/data,a-store-0/data, config.toml >behind.toml
+    let script =
+        "cd hosts/a-1/g1/nodes/a-store-1; sed s,data/g1/a-store-1,../a-0/data/g1/a-store-0, config.toml >behind.toml
                   blindlist export --config behind.toml";
     rehearsal.run_script(script).expect_error("the stores have saved version");
+}
+
+#[test]
+fn cancelled_restore_starts_neither_with_a_seed_file_nor_without_new_consent() {
+    let rehearsal = Rehearsal::start("");
+    rehearsal.run_sections(&["Back up"]);
+    let restore = get_commands("Restore").replace("allow_partial blindlist init push", "true");
+    rehearsal.run_script(&restore).expect_exit_code(0);
+    let later_number = publish_version(&rehearsal);
+    let script = format!("stop_nodes a --host a-0; rm -r hosts/a-0/data; {PUSH_BACKUP} --host a-0");
+    rehearsal.run_script(&format!("{script} --restore")).expect_error(&format!("has version {later_number}"));
+    rehearsal
+        .run_script(&format!("{PUSH_BACKUP} --host a-0; start_nodes a; blindlist status --dir a/g1 --wait 60"))
+        .expect_exit_code(0);
+    assert_eq!(publish_version(&rehearsal), later_number + 1);
+}
+
+#[test]
+fn backup_keeps_the_earlier_ones_and_replaces_no_file_of_a_later_version() {
+    let rehearsal = Rehearsal::start("");
+    rehearsal.run_sections(&["Back up"]);
+    let read_file = |name: &str| std::fs::read(rehearsal.get_path(&format!("publisher/g1/public/{name}"))).unwrap();
+    let first = read_file("backup.seed");
+    publish_version(&rehearsal);
+    rehearsal.run_sections(&["Back up", "Back up"]);
+    let newest = read_file("backup.seed");
+    assert!(read_file("backup.seed.~1~") == first && newest != first);
+    let export = format!("blindlist export {PUBLISHER} --seed-file publisher/g1/public/backup.seed");
+    rehearsal.run_script(&format!("{export} --version 1")).expect_error("may be its only copy");
+    assert!(read_file("backup.seed") == newest);
+    rehearsal.run_script(&format!("{export}.~1~")).expect_exit_code(0);
 }

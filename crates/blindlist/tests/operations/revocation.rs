@@ -25,7 +25,13 @@ fn read_statement(rehearsal: &Rehearsal) -> KeyStatement {
 }
 
 fn list_revoked_stores(rehearsal: &Rehearsal) -> [bool; 3] {
-    [0, 1, 2].map(|index| read_statement(rehearsal).is_revoked(&read_store_delegation(rehearsal, index)))
+    list_revoked_stores_in(rehearsal, "a/g1")
+}
+
+/// Returns whether the statement in the directory `site` revokes the newest delegation of each store.
+fn list_revoked_stores_in(rehearsal: &Rehearsal, site: &str) -> [bool; 3] {
+    let statement = DeploymentDirectory::new(&rehearsal.get_path(site)).read_key_statement(Party::A).unwrap();
+    [0, 1, 2].map(|index| statement.is_revoked(&read_store_delegation(rehearsal, index)))
 }
 
 #[test]
@@ -47,6 +53,7 @@ fn revocation_covers_the_keys_from_under_every_former_name_and_address() {
     let rehearsal = Rehearsal::configure("");
     let first = read_store_delegation(&rehearsal, 1);
     let script = r#"sed -i -e 's/^a-1 = /a-new = /' -e 's/^a-2 = /a-1 = /' a/g1/site.toml
+                    mv hosts/a-1 hosts/a-new; mv hosts/a-2 hosts/a-1
                     blindlist init push --dir a/g1 --rotate --host a-new; sign_offline a
                     sed -i -e 's/^a-new = /a-final = /' -e "s/\"$network.1.2\"/\"$network.1.9\"/" a/g1/site.toml"#;
     rehearsal.run_script(script).expect_exit_code(0);
@@ -61,6 +68,7 @@ fn machine_that_takes_the_name_and_address_of_a_revoked_one_keeps_its_keys() {
     revoke_keys(&rehearsal, "--host a-0");
     let script = r#"sed -i -e 's/^a-0 = /a-new = /' -e "s/\"$network.1.1\"/\"$network.1.9\"/" \
                         -e 's/^a-1 = /a-0 = /' -e "s/\"$network.1.2\"/\"$network.1.1\"/" a/g1/site.toml
+                    rm -r hosts/a-0; mv hosts/a-1 hosts/a-0
                     blindlist init push --dir a/g1 --rotate --host a-new; sign_offline a; blindlist init push --dir a/g1"#;
     let expected = read_store_delegation(&rehearsal, 1).verifying_key;
     rehearsal.run_script(script).expect_exit_code(0);
@@ -78,9 +86,9 @@ fn root_is_replaced_while_a_revoked_host_awaits_its_keys() {
             "blindlist init rotate-root --dir a/g1 --root-key a/offline/root.toml --new-root-key a/offline/next.toml
                       mv a/offline/next.toml a/offline/root.toml";
         rehearsal.run_script(script).expect_exit_code(0);
-        rehearsal.run_script(SIGN).expect_error("its key is revoked");
+        rehearsal.expect_partial_failure(SIGN, "its key is revoked");
         revoke_keys(&rehearsal, "--previous-root");
-        rehearsal.run_script(SIGN).expect_error("its key is revoked");
+        rehearsal.expect_partial_failure(SIGN, "its key is revoked");
         rehearsal
             .run_script(&format!("blindlist init push --dir a/g1 --rotate --host a-1 && {SIGN}"))
             .expect_exit_code(0);
@@ -102,7 +110,7 @@ fn request_that_precedes_a_revocation_gets_no_delegation_although_the_revoking_s
             let script = "blindlist init push --dir $party/g1 --rotate $node; mv $party/g1/{requests,delegations} .
                           blindlist init revoke $key $node; mv requests delegations $party/g1";
             run_script(script).expect_exit_code(0);
-            run_script("blindlist init sign $key").expect_error("its key is revoked");
+            assert!(run_script("blindlist init sign $key").expect_exit_code(1).stderr.contains("its key is revoked"));
             run_script("blindlist init push --dir $party/g1").expect_exit_code(0);
             run_script("blindlist init delegate $key $node").expect_error("its key is revoked");
         }
@@ -118,7 +126,7 @@ fn revocation_covers_an_expired_key_and_blocks_its_renewal() {
                   sleep 7";
     rehearsal.run_script(script).expect_exit_code(0);
     revoke_keys(&rehearsal, "a-store-1");
-    rehearsal.run_script(&format!("{REMOVE_SIGNER_STATE}; {SIGN}")).expect_error("a-store-1: its key is revoked");
+    rehearsal.expect_partial_failure(&format!("{REMOVE_SIGNER_STATE}; {SIGN}"), "a-store-1: its key is revoked");
 }
 
 #[test]
@@ -161,14 +169,15 @@ fn host_refuses_a_site_that_lacks_one_of_its_revocations_until_the_statements_ar
     let rehearsal = Rehearsal::configure("");
     rehearsal.run_script("mkdir restored; cp -a a/g1 a/offline restored").expect_exit_code(0);
     revoke_keys(&rehearsal, "a-store-1");
+    rehearsal.run_script("blindlist init push --dir a/g1 a-store-0").expect_exit_code(0);
     let revoke = "blindlist init revoke --dir restored/g1 --root-key restored/offline/root.toml a-store-2 >/dev/null";
     let push = "blindlist init push --dir restored/g1 a-store-0";
     rehearsal.run_script(&format!("{revoke}; {push}")).expect_error("lacks changes of the host's");
-    assert_eq!(list_revoked_stores(&rehearsal), [false, true, false]);
+    assert_eq!(list_revoked_stores_in(&rehearsal, "hosts/a-0/g1"), [false, true, false]);
     rehearsal
         .run_script(&format!("cp a/g1/public/a-keys.toml restored/g1/public; {revoke}; {push}"))
         .expect_exit_code(0);
-    assert_eq!(list_revoked_stores(&rehearsal), [false, true, true]);
+    assert_eq!(list_revoked_stores_in(&rehearsal, "hosts/a-0/g1"), [false, true, true]);
 }
 
 #[test]
@@ -177,25 +186,28 @@ fn host_refuses_a_revocation_from_backups_that_reaches_only_the_present_minimum(
     rehearsal.run_script("mkdir restored; cp -a a/g1 a/offline restored").expect_exit_code(0);
     revoke_keys(&rehearsal, "a-store-1");
     rehearsal.run_script("blindlist init push --dir a/g1 --rotate a-store-1; sign_offline a").expect_exit_code(0);
+    rehearsal.run_script("blindlist init push --dir a/g1").expect_exit_code(0);
     let revoke = "blindlist init revoke --dir restored/g1 --root-key restored/offline/root.toml a-store-1 >/dev/null";
     let push = "blindlist init push --dir restored/g1 a-store-0";
     rehearsal.run_script(&format!("{revoke}; {push}")).expect_error("repeat each revocation");
-    assert_eq!(list_revoked_stores(&rehearsal), [false; 3]);
+    assert_eq!(list_revoked_stores_in(&rehearsal, "hosts/a-0/g1"), [false; 3]);
     rehearsal
         .run_script(&format!("cp a/g1/public/a-keys.toml restored/g1/public; {revoke}; {push}"))
         .expect_exit_code(0);
-    assert_eq!(list_revoked_stores(&rehearsal), [false, true, false]);
+    assert_eq!(list_revoked_stores_in(&rehearsal, "hosts/a-0/g1"), [false, true, false]);
 }
 
 #[test]
 fn revoked_key_gets_no_delegation_after_its_root_is_retired() {
     let rehearsal = Rehearsal::configure("");
-    rehearsal.run_script("cp -a a/g1/nodes backup").expect_exit_code(0);
+    rehearsal.run_script("cp -a hosts/a-1/g1/nodes backup").expect_exit_code(0);
     revoke_keys(&rehearsal, "--host a-1");
     rehearsal.run_sections(&["Replace the stolen key", "Replace a root", "Retire the previous root"]);
     rehearsal.run_script(REMOVE_SIGNER_STATE).expect_exit_code(0);
-    rehearsal.run_script("rm -r a/g1/nodes; mv backup a/g1/nodes; blindlist init push --dir a/g1").expect_exit_code(0);
-    rehearsal.run_script("sign_offline a").expect_error("its key is revoked");
+    rehearsal
+        .run_script("rm -r hosts/a-1/g1/nodes; mv backup hosts/a-1/g1/nodes; blindlist init push --dir a/g1")
+        .expect_exit_code(0);
+    rehearsal.expect_partial_failure("sign_offline a", "its key is revoked");
 }
 
 #[test]
@@ -221,9 +233,28 @@ fn signature_for_a_replaced_publisher_host_revokes_the_lost_key() {
     let read_delegation = || site.read_delegation(NodeId::new_publisher(0)).unwrap();
     for _ in 0..2 {
         let lost = read_delegation();
-        let script = "rm -r publisher/g1/nodes; blindlist init push --dir publisher/g1; sign_offline publisher
+        let script = "rm -r hosts/publisher; blindlist init push --dir publisher/g1; sign_offline publisher
                       blindlist init push --dir publisher/g1";
         rehearsal.run_script(script).expect_exit_code(0);
+        let statement = site.read_key_statement(Party::Publisher).unwrap();
+        assert!(statement.is_revoked(&lost) && !statement.is_revoked(&read_delegation()));
+    }
+}
+
+#[test]
+fn site_from_a_backup_signs_no_second_publisher_key_with_the_same_serial() {
+    for has_statement in [true, false] {
+        let rehearsal = Rehearsal::configure("");
+        let site = DeploymentDirectory::new(&rehearsal.get_path("publisher/g1"));
+        let read_delegation = || site.read_delegation(NodeId::new_publisher(0)).unwrap();
+        let rotate = "blindlist init push --dir publisher/g1 --rotate; sign_offline publisher";
+        rehearsal.run_script(&format!("cp -a publisher/g1 backup; {rotate}")).expect_exit_code(0);
+        let lost = read_delegation();
+        rehearsal.run_script("rm -r hosts/publisher publisher/{g1,medium}; mv backup publisher/g1").expect_exit_code(0);
+        // Either signature fails, and gives the site the root's statement.
+        let push = if has_statement { "" } else { "blindlist init push --dir publisher/g1; " };
+        rehearsal.expect_partial_failure(&format!("{push}sign_offline publisher"), "its key is revoked or replaced");
+        rehearsal.run_script(rotate).expect_exit_code(0);
         let statement = site.read_key_statement(Party::Publisher).unwrap();
         assert!(statement.is_revoked(&lost) && !statement.is_revoked(&read_delegation()));
     }

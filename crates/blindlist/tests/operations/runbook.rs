@@ -15,6 +15,13 @@ fn list_changes<T: PartialEq>(before: &BTreeMap<String, T>, after: &BTreeMap<Str
     changed.map(|(name, _)| name.as_str()).collect::<Vec<_>>().join(" ")
 }
 
+/// Returns the key requests in the master copies of the sites.
+fn read_requests(rehearsal: &Rehearsal) -> BTreeMap<String, String> {
+    let mut files = rehearsal.read_files("requests/*");
+    files.retain(|path, _| !path.contains("medium") && !path.starts_with("hosts/"));
+    files
+}
+
 fn count_clients(rehearsal: &Rehearsal, site: &str, frontend: &str) -> u64 {
     serde_json::json!(rehearsal.get_reports(site)[frontend].details)["lease_count"].as_u64().unwrap()
 }
@@ -32,13 +39,13 @@ fn check_with_new_agent(rehearsal: &Rehearsal, number: u8) {
 fn rolling_upgrade_restarts_every_node_with_renewed_delegations() {
     let rehearsal = Rehearsal::start("");
     let before = rehearsal.get_process_ids();
-    let requests = rehearsal.read_files("requests/*");
+    let requests = read_requests(&rehearsal);
     run_under_load(&rehearsal, "user", true, || {
         let renew = get_commands("Renew").replace("sign_offline a", "sign_offline a --valid-days 120");
         rehearsal.run_script(&(renew + get_commands("Rolling upgrade"))).expect_exit_code(0);
     });
     assert_eq!(list_changes(&before, &rehearsal.get_process_ids()).split(' ').count(), 23);
-    assert_eq!(requests, rehearsal.read_files("requests/*"));
+    assert_eq!(requests, read_requests(&rehearsal));
     let reports = rehearsal.get_reports("a/g1");
     let min_expiry = Some(read_clock().unix_seconds + 119 * 24 * 3600);
     assert!(
@@ -106,24 +113,22 @@ fn replaced_machine_takes_over_the_redundancy_of_its_predecessor() {
 #[test]
 fn rotated_keys_serve_after_their_predecessors_have_expired() {
     let rehearsal = Rehearsal::start("");
-    let read_requests =
-        || rehearsal.read_files("requests/*").into_iter().filter(|(path, _)| !path.contains("medium")).collect();
-    let before = read_requests();
+    let before = read_requests(&rehearsal);
     run_under_load(&rehearsal, "user", true, || {
         let rotate_publisher_key =
-            get_commands("Rotate online keys").replace("offline publisher", "offline publisher $VALIDITY");
+            get_commands("Rotate online keys").replace("offline publisher", "offline publisher $validity");
         let not_after = read_clock().unix_seconds + 20;
         let publish =
             "blindlist publish --config publisher/g1/nodes/publisher-0/config.toml --update <(echo old-key.example)";
         let script = format!(
-            "VALIDITY='--not-after {not_after}'\n{rotate_publisher_key}{publish}\nVALIDITY=\n{rotate_publisher_key}"
+            "validity='--not-after {not_after}'\n{rotate_publisher_key}{publish}\nvalidity=\n{rotate_publisher_key}"
         );
         rehearsal.run_script(&script).expect_exit_code(0);
         let script = get_commands("Replace the stolen key").replace("--host a-1", "a-store-1 a-worker-1 a-frontend-1");
         rehearsal.run_script(&script).expect_exit_code(0);
         wait_until("the publisher's second key has expired", || read_clock().unix_seconds > not_after);
         // An empty store fetches the versions that the expired key signed.
-        let script = "stop_nodes b b-store-0; rm -r b/data/g1/b-store-0; start_nodes b b-store-0";
+        let script = "stop_nodes b b-store-0; rm -r hosts/b-0/data/g1/b-store-0; start_nodes b b-store-0";
         rehearsal.run_script(script).expect_exit_code(0);
         wait_until("the store has every version", || {
             rehearsal.get_reports("b/g1").get("b-store-0").is_some_and(|report| {
@@ -137,7 +142,10 @@ fn rotated_keys_serve_after_their_predecessors_have_expired() {
         "a/g1/requests/a-worker-1",
         "publisher/g1/requests/publisher-0",
     ];
-    assert_eq!(list_changes(&before, &read_requests()), expected.map(|stem| format!("{stem}.toml")).join(" "));
+    assert_eq!(
+        list_changes(&before, &read_requests(&rehearsal)),
+        expected.map(|stem| format!("{stem}.toml")).join(" ")
+    );
     assert!(rehearsal.read_files("pending-secret.toml").is_empty());
     check_with_new_agent(&rehearsal, 2);
 }
@@ -172,14 +180,7 @@ fn added_cell_admits_a_refused_client_and_drained_cell_hands_it_back() {
 
 #[test]
 fn machine_joins_and_leaves_a_pool_with_its_frontends_and_no_other_node_restarts() {
-    let plan = SMALL_PLAN
-        .replace(", '$party-worker-3'", ", '$party-frontend-3', '$party-frontend-4'")
-        .replace(", '$party-worker-4'", "")
-        .replace(", '$party-worker-5'", ", '$party-frontend-2', '$party-frontend-5'");
-    let rehearsal = Rehearsal::start_from_plan(
-        &plan,
-        "--pool-workers 3 --set settings.groups_per_cell=3 --set settings.leases_per_group=4",
-    );
+    let rehearsal = Rehearsal::start_pool();
     let (before, read_site) =
         (rehearsal.get_process_ids(), || std::fs::read(rehearsal.get_path("a/g1/site.toml")).unwrap());
     let site_file = read_site();

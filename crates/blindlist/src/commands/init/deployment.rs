@@ -1,6 +1,7 @@
 //! `init site`, `init sign` and `init push`: a deployment from the output of `plan`. They combine the other steps.
 
 use std::path::PathBuf;
+use std::process::ExitCode;
 
 use anyhow::{Result, ensure};
 use blindlist_deploy::config::read_toml;
@@ -9,7 +10,7 @@ use blindlist_deploy::site::{DeploymentDirectory, KeyMode, RootKey, SiteOptions}
 use blindlist_protocol::Party;
 use blindlist_runtime::read_clock;
 
-use super::pushed_seed::{check_seed_outcomes, read_seed_version};
+use super::pushed_seed::{SeedArguments, check_seed_outcomes};
 use super::{
     DEFAULT_DELEGATION_DAYS, DEFAULT_DIRECTORY_DAYS, PartyArgument, RootKeyArgument, Validity, print_delegation,
     select_nodes,
@@ -55,9 +56,8 @@ pub struct SignArguments {
 
 #[derive(clap::Args)]
 pub struct PushArguments {
-    /// Give this seed file to the stopped nodes that have no version
-    #[arg(long, value_name = "FILE")]
-    seed: Option<PathBuf>,
+    #[command(flatten)]
+    seed: SeedArguments,
     /// Create new keys for nodes that have some
     #[arg(long)]
     rotate: bool,
@@ -72,7 +72,7 @@ pub fn create_site(site: &DeploymentDirectory, arguments: SiteArguments) -> Resu
     print_line(format_args!("placed {} nodes on {} hosts", plan.iter_nodes().count(), plan.file.hosts.len()))
 }
 
-pub fn sign_site(site: &DeploymentDirectory, arguments: SignArguments) -> Result<()> {
+pub fn sign_site(site: &DeploymentDirectory, arguments: SignArguments) -> Result<ExitCode> {
     let (plan, key_path) = (site.read_plan()?, &arguments.key.root_key);
     let not_after = arguments.validity.get_not_after(DEFAULT_DELEGATION_DAYS)?;
     if arguments.new_root {
@@ -87,40 +87,39 @@ pub fn sign_site(site: &DeploymentDirectory, arguments: SignArguments) -> Result
     let nodes = Vec::from_iter(plan.iter_nodes().map(|(node, _)| node).filter(|node| !revoked_nodes.contains(node)));
     let delegations = site.sign_delegations(&key, &plan, &nodes, not_after)?;
     let path = site.sign_public_file(&key, &plan, arguments.validity.get_not_after(DEFAULT_DIRECTORY_DAYS)?)?;
-    ensure!(
-        revoked_nodes.is_empty(),
-        "{}: its key is revoked or replaced; once its host is trustworthy, fetch the host's key with `init push`, \
-         or create another with --rotate\n\
-         The other {} nodes and {} are signed.",
-        Vec::from_iter(revoked_nodes.iter().map(ToString::to_string)).join(", "),
-        delegations.len(),
-        path.display()
-    );
+    if !revoked_nodes.is_empty() {
+        return Ok(report_partial_failure(format!(
+            "{}: its key is revoked or replaced; once its host is trustworthy, fetch the host's key with `init push`, \
+             or create another with --rotate\n\
+             The other {} nodes and {} are signed.",
+            Vec::from_iter(revoked_nodes.iter().map(ToString::to_string)).join(", "),
+            delegations.len(),
+            path.display()
+        )));
+    }
     delegations.iter().try_for_each(|delegation| print_delegation("signed", delegation))?;
-    print_line(format_args!("wrote {}", path.display()))
+    print_line(format_args!("wrote {}", path.display())).map(|()| ExitCode::SUCCESS)
 }
 
-pub fn push_site(site: &DeploymentDirectory, arguments: PushArguments) -> Result<()> {
+pub fn push_site(site: &DeploymentDirectory, arguments: PushArguments) -> Result<ExitCode> {
     let (plan, nodes) = select_nodes(site, &arguments.nodes)?;
     ensure!(plan.file.remote_command.is_some(), "site.toml has no remote_command; see `init site --help`");
     plan.check_placement()?;
     let awaited_files = site.list_awaited_files(&plan);
-    ensure!(arguments.seed.is_none() || awaited_files.is_empty(), "--seed needs the files {awaited_files:?}");
+    ensure!(arguments.seed.seed.is_none() || awaited_files.is_empty(), "--seed needs the files {awaited_files:?}");
     if awaited_files.is_empty() {
         site.write_configuration(&plan)?;
+        site.check_served_profiles(&plan)?;
         for party in Party::ALL {
             print_progress(format_args!("root key of {party}: {}", site.read_root(party)?));
         }
     } else {
         print_progress(format_args!("creating only keys; the configuration needs {awaited_files:?}"));
     }
-    let seed_version =
-        arguments.seed.as_deref().map(|path| read_seed_version(site, plan.file.party, path)).transpose()?;
+    let seed = arguments.seed.read_seed(site, &plan)?;
     let key_mode = if arguments.rotate { KeyMode::Rotate } else { KeyMode::Keep };
     let hosts = plan.group_by_host(|node| nodes.contains(&node));
-    let results = map_in_parallel(&hosts, |(host, nodes)| {
-        site.push_to_host(&plan, (host, nodes), key_mode, arguments.seed.as_deref().zip(seed_version))
-    });
+    let results = map_in_parallel(&hosts, |(host, nodes)| site.push_to_host(&plan, (host, nodes), key_mode, seed));
     let (mut failures, mut seed_outcomes) = (Vec::new(), Vec::new());
     for ((host, nodes), result) in hosts.iter().zip(results) {
         let states = result.map_err(|error| failures.push(format!("{host}: {error}"))).unwrap_or_default();
@@ -133,16 +132,20 @@ pub fn push_site(site: &DeploymentDirectory, arguments: PushArguments) -> Result
             seed_outcomes.extend(state.seed_outcome.map(|outcome| (*node, outcome)));
         }
     }
-    ensure!(
-        failures.is_empty(),
-        "{} of {} hosts were not updated:\n{}",
-        failures.len(),
-        hosts.len(),
-        failures.join("\n")
-    );
+    let failure = (!failures.is_empty())
+        .then(|| format!("{} of {} hosts were not updated:\n{}", failures.len(), hosts.len(), failures.join("\n")));
+    if let Some(failure) = &failure {
+        ensure!(failures.len() < hosts.len(), "{failure}");
+    }
     check_seed_outcomes(&seed_outcomes)?;
     if awaited_files.is_empty() && plan.file.party == Party::Publisher {
         print_line(format_args!("wrote {}", site.write_client_file(read_clock().unix_seconds)?.display()))?;
     }
-    Ok(())
+    Ok(failure.map_or(ExitCode::SUCCESS, report_partial_failure))
+}
+
+/// Prints `message`, and returns the exit code of a command that has done its work except for some hosts.
+fn report_partial_failure(message: String) -> ExitCode {
+    print_progress(format_args!("error: {message}"));
+    ExitCode::FAILURE
 }

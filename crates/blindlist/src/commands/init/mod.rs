@@ -186,8 +186,8 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
     }
     match arguments.step {
         InitStep::Site(arguments) => deployment::create_site(&site, arguments),
-        InitStep::Push(arguments) => deployment::push_site(&site, arguments),
-        InitStep::Sign(arguments) => deployment::sign_site(&site, arguments),
+        InitStep::Push(arguments) => return deployment::push_site(&site, arguments),
+        InitStep::Sign(arguments) => return deployment::sign_site(&site, arguments),
         InitStep::Revoke(arguments) => key_statements::revoke_keys(&site, arguments),
         InitStep::RotateRoot(arguments) => key_statements::rotate_root(&site, arguments),
         InitStep::LinkProfile(arguments) => link_profile::sign_link_profiles(&site, arguments),

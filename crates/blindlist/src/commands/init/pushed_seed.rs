@@ -1,32 +1,61 @@
 //! The checks of `init push --seed`, before and after the hosts receive the file.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use blindlist_deploy::site::{DeploymentDirectory, SeedOutcome};
-use blindlist_protocol::{Manifest, NodeId, Party, RestoreDeclaration, ShortVersionId};
+use blindlist_deploy::site::{DeploymentDirectory, PushedSeed, SeedOutcome, SitePlan};
+use blindlist_protocol::{Manifest, NodeId, Party, RestoreDeclaration};
 use blindlist_runtime::read_clock;
 use blindlist_server::verify_seed_file;
 
 use crate::commands::export::is_seed_file;
 use crate::output::print_progress;
 
-/// Returns the version in the seed file `path`, if the nodes of `party` may start from it.
-///
-/// A publisher that starts from a backup would give the numbers of the lost versions to other lists, and one that only
-/// needs a copy gets it from the stores. So it takes a backup only in a declared restore.
-pub fn read_seed_version(site: &DeploymentDirectory, party: Party, path: &Path) -> Result<ShortVersionId> {
-    let manifest = read_seed_manifest(site, path)?;
-    let version = manifest.compute_id();
-    let certificate = site.read_history_certificate(|declaration| declaration.base == version)?;
-    ensure!(
-        certificate.is_some() || party != Party::Publisher || manifest.parent.number == 0,
-        "{} is a backup, and no restore of it is declared; see `init restore`",
-        path.display()
-    );
-    certificate
-        .inspect(|certificate| print_progress(format_args!("starting {}", describe_restore(&certificate.declaration))));
-    Ok(version.into())
+#[derive(clap::Args)]
+pub struct SeedArguments {
+    /// Give this seed file to the stopped nodes that have no version
+    #[arg(long, value_name = "FILE")]
+    pub seed: Option<PathBuf>,
+    /// Start the restore of the seed file that all three parties have signed; it cannot be cancelled afterwards
+    #[arg(long, requires = "seed")]
+    restore: bool,
+    /// Start it although a node has a later version, or does not answer
+    #[arg(long, requires = "restore")]
+    discard_later_versions: bool,
+    /// Start it only if it has at least this serial
+    #[arg(long, value_name = "N", requires = "restore")]
+    serial: Option<u16>,
+}
+
+impl SeedArguments {
+    /// Returns the seed file, if the nodes of `plan` may start from it.
+    ///
+    /// A publisher that starts from a backup would give the numbers of the lost versions to other lists, and one that
+    /// only needs a copy gets it from the stores. So it takes a backup only in a restore.
+    pub fn read_seed(&self, site: &DeploymentDirectory, plan: &SitePlan) -> Result<Option<PushedSeed<'_>>> {
+        let Some(path) = &self.seed else { return Ok(None) };
+        let manifest = read_seed_manifest(site, path)?;
+        let (version, name) = (manifest.compute_id(), path.display());
+        let read_certificate = || site.read_history_certificate(|declaration| declaration.base == version);
+        if self.restore {
+            let certificate = read_certificate()?;
+            let declaration = certificate
+                .with_context(|| format!("{name}: no restore of it is declared; see `init restore`"))?
+                .declaration;
+            let (serial, min_serial) = (declaration.serial, self.serial.unwrap_or(0));
+            ensure!(serial >= min_serial, "the signed restore has serial {serial}; expected at least {min_serial}");
+            if !self.discard_later_versions {
+                plan.check_restore(&declaration)?;
+            }
+            print_progress(format_args!("starting {}", describe_restore(&declaration)));
+        } else if plan.file.party == Party::Publisher {
+            ensure!(
+                manifest.parent.number == 0 && read_certificate()?.is_none(),
+                "{name} is a backup, which a publisher takes only with --restore; see `init restore`"
+            );
+        }
+        Ok(Some(PushedSeed { path, version: version.into(), starts_restore: self.restore }))
+    }
 }
 
 /// Returns the manifest in the seed file `path`, if the nodes of `site` can import it.
