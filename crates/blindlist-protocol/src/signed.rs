@@ -51,6 +51,16 @@ impl<T: Signable> Signed<T> {
         Self { signature: ByteArray(signature.to_bytes()), value }
     }
 
+    /// Returns the signature, without verifying it.
+    pub fn get_signature(&self) -> [u8; 64] {
+        self.signature.0
+    }
+
+    /// Returns the same value with another `signature`.
+    pub fn with_signature(self, signature: [u8; 64]) -> Self {
+        Self { signature: ByteArray(signature), ..self }
+    }
+
     /// Returns the value if `key` signed it.
     pub fn verify(&self, key: &PublicKey) -> Result<&T, TrustError> {
         let digest = self.value.compute_digest();

@@ -1,5 +1,7 @@
 //! A node's own delegation, and the key statements that it stores and exchanges with its peers.
 
+mod relayed_profiles;
+
 use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
@@ -15,6 +17,7 @@ use blindlist_protocol::{
 use blindlist_runtime::{Disk, Executor, Now, Task, Time};
 use zerocopy::{FromBytes, IntoBytes};
 
+use self::relayed_profiles::RelayedProfiles;
 use crate::Resources;
 use crate::peer_errors::MalformedFrame;
 
@@ -39,6 +42,8 @@ struct Assembly {
     digest: [u8; 8],
     /// It is empty once the statements have been checked.
     parts: Vec<Option<Vec<u8>>>,
+    /// The signature of the link profiles that has arrived since the last tick.
+    profile_signature: Option<[u8; 64]>,
 }
 
 pub(crate) struct NodeKeys {
@@ -51,9 +56,10 @@ pub(crate) struct NodeKeys {
     write_time: Time,
     /// It is false until a store or publisher has verified that the versions in its directory are its own.
     pub may_write: bool,
-    /// Whether a publisher keeps the statements of its start to itself. They may revoke the key of every served
+    /// Whether a publisher keeps its party's statement to itself. That may revoke the key of every served
     /// version, which would then expire before this publisher can sign another.
     is_withholding: bool,
+    profiles: RelayedProfiles,
     /// By peer index.
     assemblies: BTreeMap<usize, Assembly>,
     /// The following fields derive from the statements with these serials.
@@ -97,11 +103,13 @@ impl NodeKeys {
             write_time: Time::MAX,
             may_write: !matches!(role, Role::Store | Role::Publisher),
             is_withholding: role == Role::Publisher,
+            profiles: RelayedProfiles::default(),
             assemblies: BTreeMap::new(),
             serials: [0; 3],
             objects: BTreeMap::new(),
             fragments: Vec::new(),
         };
+        keys.profiles.set_configured(config.link_profiles.as_ref(), &keys.trust);
         keys.begin_tick(now.time);
         Ok(keys)
     }
@@ -112,22 +120,31 @@ impl NodeKeys {
 
     /// Checks `config` and `secret`. It adopts the statements even if it fails, since they may revoke `secret`.
     pub fn reload(&mut self, config: &NodeConfig, secret: &NodeSecret, now: Now) -> Result<(), ConfigError> {
-        self.release_statements();
+        let keeps_key =
+            secret.delegation.get_unverified().verifying_key == self.delegation.get_unverified().verifying_key;
         for statement in &config.key_statements {
-            // Another party's conflicting statements must not block this party's renewals.
-            if let Err(error) = self.trust.add_key_statement(statement) {
-                tracing::error!("ignored the key statement of party {}: {error}", statement.get_unverified().party);
+            let party = statement.get_unverified().party;
+            match self.trust.add_key_statement(statement) {
+                // A revocation for the sake of this node's new key can wait, unlike that of a stolen one.
+                Ok(true) if party == Party::Publisher && keeps_key => self.release_statements(),
+                Ok(_) => {}
+                // Another party's conflicting statements must not block this party's renewals.
+                Err(error) => tracing::error!("ignored the key statement of party {party}: {error}"),
             }
         }
         config.validate(&self.trust, self.delegation.get_unverified().node.role, secret, now.unix_seconds)?;
         self.trust.set_link_profiles(config.verify_link_profiles(&self.trust)?);
         self.delegation = secret.delegation.clone();
+        self.profiles.set_configured(config.link_profiles.as_ref(), &self.trust);
+        self.encode_statements();
         Ok(())
     }
 
-    /// Lets a publisher send its statements, once it leads or is reloaded.
+    /// Lets a publisher send its party's statement, once some publisher leads or a reload has brought a new revocation.
     pub fn release_statements(&mut self) {
-        self.is_withholding = false;
+        if std::mem::take(&mut self.is_withholding) {
+            self.encode_statements();
+        }
     }
 
     pub fn get_status(&self) -> KeyStatus {
@@ -146,7 +163,10 @@ impl NodeKeys {
         }
         let assembly = self.assemblies.entry(peer_index).or_default();
         if assembly.digest != header.digest {
-            *assembly = Assembly { digest: header.digest, parts: vec![None; header.count.into()] };
+            (assembly.digest, assembly.parts) = (header.digest, vec![None; header.count.into()]);
+        }
+        if header.index == KeyFragmentHeader::PROFILE_SIGNATURE_INDEX {
+            assembly.profile_signature = Some(part.try_into().or(Err(MalformedFrame))?);
         }
         if let Some(entry) = assembly.parts.get_mut(usize::from(header.index)) {
             entry.get_or_insert_with(|| part.to_vec());
@@ -166,15 +186,20 @@ impl NodeKeys {
         let serials = Party::ALL.map(|party| self.trust.get_key_serial(party));
         if std::mem::replace(&mut self.serials, serials) != serials {
             tracing::info!("the serials of the key statements of a, b and the publisher are {serials:?}");
+            self.profiles.check_signer(&self.trust);
             self.encode_statements();
             self.write_time = now;
+        }
+        let mut signatures = self.assemblies.values_mut().filter_map(|assembly| assembly.profile_signature.take());
+        if signatures.any(|signature| self.profiles.add_signature(signature, &self.trust)) {
+            self.encode_statements();
         }
         self.save_statements(now);
     }
 
     /// Appends the part for a link's own `tick`, unless a handshake message has taken its room.
     pub fn write_fragment(&self, writer: &mut FrameWriter<'_>, tick: u64) {
-        if let Some(index) = (tick as usize).checked_rem(self.fragments.len()).filter(|_| !self.is_withholding) {
+        if let Some(index) = (tick as usize).checked_rem(self.fragments.len()) {
             writer.push_bytes(KeyFragmentHeader::KIND, &self.fragments[index]);
         }
     }
@@ -191,16 +216,23 @@ impl NodeKeys {
     }
 
     fn encode_statements(&mut self) {
-        let statements = self.trust.list_key_statements();
+        let mut statements = self.trust.list_key_statements();
         self.objects = BTreeMap::from_iter(statements.iter().map(|signed| {
             let statement = signed.get_unverified();
             (ObjectName::KeyStatement(statement.party, statement.get_serial()), Object::new(Arc::new(encode(signed))))
         }));
-        let bytes = encode(&statements);
+        let profiles = self.profiles.get_renewed();
+        self.objects.extend(profiles.map(|signed| {
+            (ObjectName::LinkProfiles(signed.get_unverified().serial), Object::new(Arc::new(encode(signed))))
+        }));
+        statements.retain(|signed| !self.is_withholding || signed.get_unverified().party != Party::Publisher);
+        let bytes = if statements.is_empty() { Vec::new() } else { encode(&statements) };
         let (hash, parts) = (Digest::compute(&bytes), bytes.chunks(KeyFragmentHeader::PART_SIZE));
         let (digest, count) = (std::array::from_fn(|index| hash.0[index]), parts.len() as u8);
         let create_body = |(index, part)| [KeyFragmentHeader { digest, index, count }.as_bytes(), part].concat();
-        self.fragments = (0..).zip(parts).map(create_body).collect();
+        let signature = profiles.map(Signed::get_signature);
+        let signature_part = signature.as_ref().map(|bytes| (KeyFragmentHeader::PROFILE_SIGNATURE_INDEX, &bytes[..]));
+        self.fragments = (0..).zip(parts).chain(signature_part).map(create_body).collect();
     }
 
     fn save_statements(&mut self, now: Time) {

@@ -22,6 +22,8 @@ pub struct KeyFragmentHeader {
 impl KeyFragmentHeader {
     /// The frame kind, on replication and control links.
     pub const KIND: u8 = 63;
+    /// The `index` of a frame that has the signature of the link profiles by the publisher's newest root instead of a part.
+    pub const PROFILE_SIGNATURE_INDEX: u8 = u8::MAX;
     /// The size of every part but the last. The frame fits in the smallest lane.
     pub const PART_SIZE: usize = 224;
     /// The parts of the largest statements of all parties.

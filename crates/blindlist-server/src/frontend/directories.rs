@@ -39,7 +39,7 @@ pub(super) fn load_directories(config: &NodeConfig, trust: &Trust, now: Now) -> 
         objects.push((ObjectName::WholeDirectory(operator.other(), peer_id.serial), encode(peer_directory)));
     }
     if let Some(Err(error)) = config.link_profiles.as_ref().map(|signed| trust.verify_link_profiles(signed)) {
-        tracing::error!("clients reject link-profiles.toml: {error}; install the publisher's current file");
+        tracing::error!("clients reject link-profiles.toml until a store passes on its new signature: {error}");
     }
     let link_profiles = config.link_profiles.iter();
     objects

@@ -105,10 +105,9 @@ impl Frontend {
             let Some(pending) = &mut session.pending else { return };
             pending.lane.write_chunks(writer, |name| {
                 let name = decode(name).ok()?;
-                self.directories
-                    .objects
-                    .get(&name)
-                    .or(self.keys.find_object(name))
+                self.keys
+                    .find_object(name)
+                    .or(self.directories.objects.get(&name))
                     .cloned()
                     .or_else(|| self.versions.find_object(name))
             });

@@ -326,11 +326,11 @@ fn clients_accept_no_profiles_of_a_retired_root() -> TestResult {
     simulation.move_groups(&[Party::A, Party::B], 1, 0);
     let retired_root = retire_publisher_root(&mut simulation);
     let newest_root = simulation.deployment().root_secrets[Party::Publisher as usize].clone();
-    // Operator A offers the opposite share under the same serial.
-    for (percent, expected) in [(0, 0), (100, 1)] {
+    // Operator A offers the opposite share under the same serial, and never one that the newest root has signed.
+    for (percent, forged_percent, expected) in [(0, 100, 0), (100, 1, 1)] {
         replace_profiles(&simulation, &newest_root, |profiles| profiles.newest_percent = percent);
         simulation.reload_servers(Party::Publisher, |_| true);
-        replace_profiles(&simulation, &retired_root, |profiles| profiles.newest_percent = 100 - percent);
+        replace_profiles(&simulation, &retired_root, |profiles| profiles.newest_percent = forged_percent);
         simulation.reload_servers(Party::Publisher, |node| node.party == Party::A);
         simulation.publish_update()?;
         restart_clients(&mut simulation)?;

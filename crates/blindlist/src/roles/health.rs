@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use blindlist_api::management::{Health, NotReadyCause};
 use blindlist_deploy::config::{LoadedNode, NodeFile};
-use blindlist_runtime::{Time, read_clock};
-use blindlist_server::KeyStatus;
+use blindlist_runtime::{FileDisk, Time, read_clock};
+use blindlist_server::{KeyStatus, load_key_statements};
 
 /// A node whose link thread has taken no snapshot for this long is not ready.
 const MAX_SNAPSHOT_AGE: Duration = Duration::from_secs(5);
@@ -23,7 +23,7 @@ impl ProcessMonitor {
         let now = read_clock();
         let cause = if keys.is_revoked || now.unix_seconds > keys.delegation_not_after {
             let cause = if keys.is_revoked { NotReadyCause::KeyRevoked } else { NotReadyCause::DelegationExpired };
-            Some(if self.has_valid_files(now.unix_seconds) { NotReadyCause::ReloadRequired } else { cause })
+            Some(if self.has_valid_files(keys, now.unix_seconds) { NotReadyCause::ReloadRequired } else { cause })
         } else if now.time - snapshot_time > MAX_SNAPSHOT_AGE {
             Some(NotReadyCause::LinkThreadStalled)
         } else {
@@ -32,13 +32,13 @@ impl ProcessMonitor {
         Health::new(role_health.version, cause)
     }
 
-    fn has_valid_files(&self, unix_seconds: u64) -> bool {
-        NodeFile::load(&self.config_path).is_ok_and(|LoadedNode { config, secret, .. }| {
-            config
-                .create_trust()
-                .and_then(|trust| config.validate(&trust, config.node.role, &secret, unix_seconds))
-                .is_ok()
-        })
+    /// Returns whether the node's files are valid under the statement that it holds, which may have come through its links.
+    fn has_valid_files(&self, keys: &KeyStatus, unix_seconds: u64) -> bool {
+        let Ok(LoadedNode { file, config, secret, .. }) = NodeFile::load(&self.config_path) else { return false };
+        let Ok(trust) = config.create_trust() else { return false };
+        FileDisk::open_unlocked(&file.data_directory).iter().for_each(|disk| load_key_statements(disk, &trust));
+        trust.get_key_serial(config.node.party) >= keys.statement_serials[config.node.party as usize]
+            && config.validate(&trust, config.node.role, &secret, unix_seconds).is_ok()
     }
 }
 

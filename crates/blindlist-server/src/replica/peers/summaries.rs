@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use blindlist_protocol::messages::replication::{ReplicaReport, ReplicaSummary};
-use blindlist_protocol::{CertifiedManifest, HistoryScope, Operator, Role, STORE_QUORUM};
+use blindlist_protocol::{CertifiedManifest, HistoryScope, NodeId, Operator, Role, STORE_QUORUM};
 use blindlist_runtime::Now;
 
 use super::{Peer, PeerProcess, Peers};
@@ -52,16 +52,23 @@ impl Peers {
     pub fn find_reported_conflict(&self, now: Now) -> Option<HistoryConflict> {
         let get_number = |peer: &Peer| peer.process.summary.map_or(0, |(_, summary)| summary.lost_number);
         let mut reporters = self.iter_responsive_peers(now).filter(|peer| self.is_shared(peer) && get_number(peer) > 0);
-        let peer = (count_quorums(reporters.clone()) > 0).then(|| reporters.next())??;
+        let peer = (count_quorums(reporters.clone().map(|peer| peer.node)) > 0).then(|| reporters.next())??;
         Some(HistoryConflict { witness: Some(peer.node), number: get_number(peer) })
     }
 
     /// Returns the latest history that a peer has shown a certificate of, if it follows this node's.
     ///
-    /// A signature of a retired root counts only if the node has no version to lose (`is_empty`).
+    /// A signature of a retired root counts only if the node has no version to lose (`is_empty`), or if it would be in a
+    /// quorum of each operator's stores that have followed that certificate.
     pub fn find_later_scope(&self, is_empty: bool) -> Option<&HistoryScope> {
-        let offers = self.peers.iter().filter_map(|peer| peer.process.offered_scope.as_ref());
-        let scopes = offers.filter(|(_, has_retired_root)| is_empty || !has_retired_root).map(|(scope, _)| scope);
+        let offers = self.peers.iter().filter_map(|peer| Some((peer.node, peer.process.offered_scope.as_ref()?)));
+        let has_quorums = |scope: &HistoryScope| {
+            let followers = offers.clone().filter(|(_, (offered, _))| offered.id() == scope.id());
+            count_quorums(followers.map(|(node, _)| node).chain([self.node])) == Operator::BOTH.len()
+        };
+        let trusted =
+            offers.clone().filter(|(_, (scope, has_retired_root))| is_empty || !has_retired_root || has_quorums(scope));
+        let scopes = trusted.map(|(_, (scope, _))| scope);
         scopes.filter(|scope| self.scope.precedes(scope)).max_by_key(|scope| scope.get_serial())
     }
 
@@ -70,7 +77,8 @@ impl Peers {
     }
 
     fn has_responsive_quorums(&self, now: Now, condition: impl Fn(&Peer) -> bool) -> bool {
-        count_quorums(self.iter_responsive_peers(now).filter(|peer| condition(peer))) == Operator::BOTH.len()
+        count_quorums(self.iter_responsive_peers(now).filter(|peer| condition(peer)).map(|peer| peer.node))
+            == Operator::BOTH.len()
     }
 
     /// Returns whether every other store has been given a seed file, or has been silent for `timeout`.
@@ -108,9 +116,9 @@ impl Peers {
     }
 }
 
-/// Returns how many operators have a quorum among `peers`.
-fn count_quorums<'a>(peers: impl Iterator<Item = &'a Peer>) -> usize {
+/// Returns how many operators have a quorum among `nodes`.
+fn count_quorums(nodes: impl Iterator<Item = NodeId>) -> usize {
     let mut counts = [0; 2];
-    peers.filter_map(|peer| peer.node.party.operator()).for_each(|operator| counts[operator.index()] += 1);
+    nodes.filter_map(|node| node.party.operator()).for_each(|operator| counts[operator.index()] += 1);
     counts.into_iter().filter(|&count| count >= STORE_QUORUM).count()
 }
