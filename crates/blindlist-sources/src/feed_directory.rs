@@ -15,6 +15,7 @@ use crate::feed_files::{DirectoryListing, FeedFile, FileDigest, SETTINGS_FILE_NA
 use crate::feed_settings::{WatchedSettings, create_settings_error, parse_settings};
 use crate::feed_state::{FileIdentity, ImportStamp};
 use crate::file_access::FileAccess;
+use crate::format_1_record::Format1Record;
 use crate::{Contents, ParsedFile};
 
 /// Raising it makes publishers parse every file again, after a change to what an import yields.
@@ -23,8 +24,6 @@ const IMPORT_REVISION: u32 = 6;
 const DOWNLOAD_DIRECTORY_NAME: &str = "downloads";
 const MAX_SEEN_FILE_COUNT: usize = 16;
 const MAX_LOGGED_ENTRIES: usize = 20;
-/// The file in which release 0.1.0 names the feed files that it published last.
-const FORMAT_1_STATE_FILE_NAME: &str = "published-feeds";
 
 /// The files of one name that this process has read.
 #[derive(Default)]
@@ -70,7 +69,7 @@ pub struct FeedDirectory {
     path: Option<PathBuf>,
     options: ImportOptions,
     pub(crate) publisher_id: u64,
-    format_1_state: String,
+    pub(crate) format_1_record: Format1Record,
     pub(crate) timing: FileTiming,
     access: FileAccess,
     /// By name.
@@ -87,13 +86,13 @@ impl FeedDirectory {
         publisher_id: u64,
         timing: FileTiming,
     ) -> Self {
-        let format_1_state = fs::read_to_string(data_directory.join(FORMAT_1_STATE_FILE_NAME)).unwrap_or_default();
+        let format_1_record = Format1Record::read(data_directory);
         let downloader = Arc::new(Downloader::new(data_directory.join(DOWNLOAD_DIRECTORY_NAME)));
         Self {
             path,
             options,
             publisher_id,
-            format_1_state,
+            format_1_record,
             timing,
             access: FileAccess::default(),
             seen_files: Mutex::default(),
@@ -232,12 +231,6 @@ impl FeedDirectory {
             settings,
         );
         blake3::hash(format!("{inputs:?}").as_bytes()).to_string()
-    }
-
-    /// Returns whether release 0.1.0 has published exactly this file from this data directory.
-    pub(crate) fn is_published_in_format_1(&self, file: &FeedFile) -> bool {
-        let (inode, size, change_time) = file.identity;
-        self.format_1_state.contains(&format!(", {inode}, {size}, {change_time:?})"))
     }
 
     /// Waits until the last write to `file`, which was listed at `listing_time`, is `debounce_interval` old.

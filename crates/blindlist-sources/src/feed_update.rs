@@ -330,6 +330,10 @@ impl Sources<'_> {
         let feed_ids: Vec<_> = edits.iter().map(|edit| edit.feed_id).collect();
         let (records, scope) =
             if edits.is_empty() { (&[][..], Scope::Items) } else { (&batch.records[..], Scope::Feeds(&feed_ids)) };
+        let find_feed_id =
+            |record: &FeedRecord| Some(edits.iter().find(|edit| edit.feed_index == record.feed_index)?.feed_id);
+        let stated = records.par_iter().filter_map(|record| Some((find_feed_id(record)?, &record.entry)));
+        let inherited_decisions = self.inherit_fragment_decisions(stated, &mut catalog)?;
         let mut rewrite = self.start_rewrite(&catalog, records, scope, |hash, records, entry| {
             let mut is_changed = false;
             for edit in &edits {
@@ -340,6 +344,9 @@ impl Sources<'_> {
                 if edit.is_adoption && entry.listings.len() > listing_count && !self.is_listed(hash) {
                     entry.statements.get_permanent_mut().temporary = Some(None);
                 }
+            }
+            if let Some(decision) = inherited_decisions.get(hash).filter(|_| is_changed) {
+                entry.statements.replace_decision(decision.clone(), None);
             }
             if is_changed { Effect::Changed } else { Effect::Unchanged }
         })?;

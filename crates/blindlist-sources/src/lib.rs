@@ -25,6 +25,8 @@ mod feed_state;
 mod feed_update;
 mod feed_watcher;
 mod file_access;
+mod format_1_record;
+mod fragment_decisions;
 mod freeze;
 mod guard;
 mod manual;

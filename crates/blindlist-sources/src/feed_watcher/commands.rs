@@ -5,7 +5,6 @@ use std::io::ErrorKind;
 use blindlist_runtime::lock;
 
 use super::FeedWatcher;
-use super::report::OVERRIDE_FAULT_NAME;
 use crate::catalog::Catalog;
 use crate::download::compute_url_digest;
 use crate::feed_files::{FeedFile, SETTINGS_FILE_NAME};
@@ -115,7 +114,7 @@ impl FeedWatcher {
             self.publish_changed_files()?;
         }
         let mut report = self.read_report()?;
-        report.feeds.retain(|_, feed| !feed.fault.as_ref().is_some_and(|fault| fault.starts_with(OVERRIDE_FAULT_NAME)));
+        report.feeds.retain(|_, feed| !feed.has_decision_fault());
         if let Some(fault) = report.describe_faults().next() {
             return Err(Failure::Refused(format!("{fault}; resolve that first")));
         }

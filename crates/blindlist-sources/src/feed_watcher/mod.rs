@@ -3,6 +3,7 @@
 mod commands;
 mod report;
 mod takeover;
+mod upgrade;
 
 use std::collections::BTreeMap;
 use std::io::{self, ErrorKind};
@@ -306,6 +307,9 @@ impl FeedWatcher {
             }
         }
         faults.extend(download_faults);
+        if faults.is_empty() {
+            self.finish_format_1_import(snapshot, self.editor.create_term_context(local.term_start));
+        }
         *lock(&self.file_faults) = faults;
         self.has_polled.store(true, Ordering::Release);
         Ok(())
@@ -363,7 +367,7 @@ impl FeedWatcher {
             fault
         })?;
         parsed.predecessor_id = predecessor_id;
-        let is_adopted = feed.is_none() && self.directory.is_published_in_format_1(file);
+        let is_adopted = feed.is_none() && self.directory.format_1_record.has_file(file);
         batch.add_feed(
             name.to_owned(),
             if is_adopted { FeedAction::Adopt(parsed) } else { FeedAction::Import(parsed) },

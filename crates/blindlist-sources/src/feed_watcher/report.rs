@@ -8,13 +8,14 @@ use blindlist_runtime::lock;
 use serde::{Deserialize, Serialize};
 
 use super::FeedWatcher;
+use super::upgrade::UNCONFIRMED_FAULT_NAME;
 use crate::feed_state::FeedState;
 use crate::{Failure, HeldEntry};
 
 /// The name under which [`FeedsReport::feeds`] has the feed directory itself.
 pub const FEED_DIRECTORY_NAME: &str = ".";
 
-pub(super) const OVERRIDE_FAULT_NAME: &str = "overridden";
+const OVERRIDE_FAULT_NAME: &str = "overridden";
 
 /// The state of one feed.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -44,6 +45,12 @@ pub struct FeedsReport {
 }
 
 impl FeedReport {
+    /// Returns whether its fault concerns manual decisions, and no file.
+    pub(super) fn has_decision_fault(&self) -> bool {
+        let names = [OVERRIDE_FAULT_NAME, UNCONFIRMED_FAULT_NAME];
+        self.fault.as_ref().is_some_and(|fault| names.iter().any(|name| fault.starts_with(name)))
+    }
+
     /// Returns the age of its newest imported file at `unix_seconds`.
     pub fn get_age(&self, unix_seconds: u64) -> Option<Duration> {
         self.modification_time.map(|time| Duration::from_secs(unix_seconds.saturating_sub(time)))
@@ -78,7 +85,7 @@ impl FeedWatcher {
         let report = self.get_report();
         if may_add_faults
             || !report.held_entries.is_empty()
-            || report.feeds.values().any(|feed| feed.overridden_count > 0)
+            || report.feeds.values().any(|feed| feed.overridden_count > 0 || feed.has_decision_fault())
         {
             let _ = self.refresh_report();
         }
@@ -110,6 +117,9 @@ impl FeedWatcher {
                 "{OVERRIDE_FAULT_NAME}: a rollback or `publish` decides {count} {subject}, until the feeds agree or \
                  `feeds reset` is run"
             ));
+        }
+        if let Some(fault) = self.find_upgrade_fault()? {
+            report.feeds.entry(FEED_DIRECTORY_NAME.into()).or_default().fault.get_or_insert(fault);
         }
         let list_warnings = |report: &FeedsReport| -> BTreeSet<_> {
             report.describe_faults().chain(report.held_entries.iter().map(|held| format!("held: {held}"))).collect()

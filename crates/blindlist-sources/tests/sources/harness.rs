@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::fs;
 use std::ops::Range;
 use std::os::unix::fs::MetadataExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicI64, AtomicU64, Ordering};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant, UNIX_EPOCH};
@@ -209,6 +209,11 @@ impl Publisher {
     /// Moves only the wall clock, and does not poll.
     pub fn shift_wall_clock(&self, seconds: i64) {
         self.writer.3.fetch_add(seconds, Ordering::Relaxed);
+    }
+
+    /// Returns the data directory of the present publisher.
+    pub fn get_data_directory(&self) -> PathBuf {
+        self.data_directory.path().join(self.publisher_id.to_string())
     }
 
     pub fn get_directory(&self) -> &Path {

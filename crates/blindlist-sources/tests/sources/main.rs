@@ -17,4 +17,5 @@ mod releases;
 mod rollback;
 mod search;
 mod takeover_model;
+mod upgrades;
 mod watched_feeds;

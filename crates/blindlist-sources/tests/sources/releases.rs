@@ -1,5 +1,7 @@
 //! The feed state that earlier releases have written.
 
+use std::time::Duration;
+
 use blindlist_sources::{EntryCounts, ManualMode};
 use blindlist_table::{Metadata, Record, Table};
 use serde_json::Value;
@@ -34,7 +36,7 @@ fn open_release_state(name: &str) -> Publisher {
 /// `fixtures/releases/create.sh` has the commands that these releases ran.
 #[test]
 fn state_of_each_release_opens_with_no_entry_changed() {
-    for name in ["releases/302496a", "releases/a0def54", "releases/384b76a"] {
+    for name in ["releases/302496a", "releases/a0def54", "releases/384b76a", "releases/dade355c"] {
         let publisher = open_release_state(name);
         let (expected, version) = (publisher.list_records(), publisher.get_version());
         let expect_unchanged = |step: &str| {
@@ -76,6 +78,18 @@ fn state_of_each_release_opens_with_no_entry_changed() {
         let manual = parse_records(b"url,threat_type\nmanual.example,unwanted\nretyped.example,phishing\n");
         assert_eq!(publisher.list_records(), &parse_records(hosts.as_bytes()) | &manual, "name={name}");
     }
+}
+
+#[test]
+fn expiring_decisions_of_an_earlier_release_yield_to_the_permanent_ones() {
+    let publisher = open_release_state("releases/dade355c-expiring");
+    let (expected, version) = (publisher.list_records(), publisher.get_version());
+    // This derives every record from its state again.
+    assert_eq!(publisher.restore_version(version.to_target(), None).decisions.count, 0);
+    assert_eq!(publisher.list_records(), expected);
+    assert!(publisher.is_listed("expiring.example/") && !publisher.is_listed("manual.example/"));
+    publisher.advance_clock(Duration::from_hours(24 * 366 * 100));
+    assert_eq!(publisher.list_records(), open_release_state("releases/dade355c").list_records());
 }
 
 #[test]
