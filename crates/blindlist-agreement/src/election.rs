@@ -52,6 +52,12 @@ impl View {
             && self.publishers.iter().filter(is_confirmer).count() >= count_confirmers(self.publisher_count)
     }
 
+    /// Returns whether the publisher of `epoch` leads, and is confirmed.
+    pub fn confirms_epoch(&self, epoch: u64) -> bool {
+        let is_leader = |report: &&Report| report.recovery == Recovery::CaughtUp && report.state.promise == epoch;
+        self.publishers.iter().filter(is_leader).any(|leader| self.confirms_leader(leader))
+    }
+
     /// Returns whether each operator has a quorum of voters. A new epoch could not lead otherwise, and would only
     /// depose the leader that restarted stores recover from.
     pub fn has_voter_quorums(&self) -> bool {

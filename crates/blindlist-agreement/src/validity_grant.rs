@@ -56,6 +56,13 @@ impl ValidityGrantRule {
         current.filter(|&version| version == saved).count() == STORE_COUNT - 1 && self.start_granting(saved)
     }
 
+    /// Starts to vouch from `saved` if a confirmed leader has proposed no successor of `current`. Returns whether it did.
+    ///
+    /// No later epoch had a leader when the process started, and a leader proposes again what earlier ones may have had chosen.
+    pub fn accept_confirmed_version(&mut self, saved: VersionId, current: VersionId) -> bool {
+        current == saved && self.start_granting(saved)
+    }
+
     /// Records that the publisher that created `version` has reported its age as `age_ms`.
     pub fn record_creation_age(&mut self, version: VersionId, age_ms: u32) {
         let known_ms = self.creation_ages_ms.entry(version).or_insert(age_ms);

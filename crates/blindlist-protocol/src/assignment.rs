@@ -69,6 +69,12 @@ impl WorkerAssignment {
         }
     }
 
+    /// Like [`can_serve_version`](Self::can_serve_version), if all clients move to the version at the full load.
+    pub fn can_serve_all_clients(self, holder_count: usize, usable_count: usize) -> bool {
+        self.can_serve_version(holder_count, usable_count)
+            && holder_count >= self.get_required_count().min(usable_count)
+    }
+
     /// Returns the slices that the worker at `worker_index` within its cell holds, as indices of the cell's coding.
     pub fn get_slice_indices(self, worker_index: usize) -> Range<usize> {
         match self {

@@ -181,13 +181,14 @@ impl NodeConfig {
     }
 
     /// Checks that a node that started with `self` can adopt `new`: only the cells, other addresses, directories, key
-    /// statements, link profiles other than a frontend's own, and `max_records_limit` may differ.
+    /// statements, link profiles other than a frontend's own, `max_records_limit` and `worker_lane_bytes` may differ.
     pub fn check_reload(&self, new: &Self) -> Result<(), ConfigError> {
         let get_settings = |config: &Self| {
-            config
-                .topology
-                .as_ref()
-                .map(|topology| OperatorSettings { max_records_limit: None, ..topology.settings.clone() })
+            config.topology.as_ref().map(|topology| OperatorSettings {
+                max_records_limit: None,
+                worker_lane_bytes: 0,
+                ..topology.settings.clone()
+            })
         };
         let get_link_settings = |config: &Self| {
             (config.replication.as_ref()).map(|links| {

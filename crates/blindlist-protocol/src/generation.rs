@@ -87,6 +87,16 @@ impl Generation {
         }
     }
 
+    /// Returns the parameters of a deployment that would start with the tick and the stripes of `link_profile`.
+    pub fn with_link_profile(&self, link_profile: &LinkProfile) -> Self {
+        let suite = match (link_profile.slot_kind, link_profile.stripe_count) {
+            (SlotKind::Paired, _) => Self::PAIRED_SUITE,
+            (SlotKind::Located, MAX_STRIPE_COUNT) => Self::STRIPED_SUITE,
+            (SlotKind::Located, _) => Self::LOCATED_SUITE,
+        };
+        Self { suite, request_interval_ms: link_profile.request_interval_ms, ..self.clone() }
+    }
+
     /// Checks that `link_profile` is valid and keeps the values that are fixed for the deployment's life.
     pub fn check_link_profile(&self, link_profile: &LinkProfile) -> Result<(), ConfigError> {
         link_profile.validate()?;

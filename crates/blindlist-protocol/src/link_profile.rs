@@ -117,6 +117,11 @@ impl LinkProfile {
         5 * self.request_interval()
     }
 
+    /// Returns the time in which two lanes should carry a table, so that clients can follow before its parent expires.
+    pub fn get_max_table_transfer_time(&self) -> Duration {
+        self.freshness() - self.get_follow_time().min(self.freshness() / 2)
+    }
+
     /// Returns what the lanes of both operators carry to one client in a tick.
     pub(crate) fn count_lane_bytes_per_tick(&self) -> u64 {
         2 * self.count_lanes_per_operator() * u64::from(self.client_lane_bytes)

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::config::get_default_max_version_age_seconds;
 use crate::error::check_range;
-use crate::{ConfigError, Generation, LinkProfile, OperatorSettings, Replication, STORE_COUNT, SlotKind};
+use crate::{ConfigError, Generation, LinkProfile, OperatorSettings, Replication, STORE_COUNT, STORE_QUORUM, SlotKind};
 
 /// The width of a prefilter's prefixes unless the spec sets another.
 pub const DEFAULT_PREFILTER_BITS: u8 = 45;
@@ -240,10 +240,13 @@ impl DeploymentSpec {
             Profile::Small => self.set_recovery_targets(30, 120),
             Profile::Reference | Profile::Fleet => {
                 // A lane's rate is paid all the time, and a pool covers for a worker that refills. A store's lanes to
-                // all workers stay within 18 MB/s, as long as that refills one in 15 minutes.
+                // all workers stay within 18 MB/s, as long as two of the three carry a table before its parent expires.
                 let worker_count = self.settings.pool_workers.clamp(10, 1024) as u64;
-                let pool_seconds =
-                    (self.generation.max_records.saturating_mul(90 * worker_count) / 16_000_000).clamp(10, 900);
+                let max_time = self.create_link_profile().get_max_table_transfer_time();
+                let max_seconds = max_time.as_secs() * STORE_QUORUM as u64 / STORE_COUNT as u64;
+                let pool_seconds = (self.generation.max_records.saturating_mul(90 * worker_count) / 16_000_000)
+                    .min(max_seconds)
+                    .max(10);
                 self.set_recovery_targets(if self.settings.pool_workers > 0 { pool_seconds } else { 120 }, 900);
             }
         }

@@ -24,6 +24,7 @@ pub(crate) fn convert_error(error: PublishError) -> Failure {
         | PublishError::SeedRequired
         | PublishError::HistoryConflict(_)
         | PublishError::CorruptMemory
+        | PublishError::SignerRevoked
         | PublishError::Withdrawn
         | PublishError::NotLeader { .. }
         | PublishError::QueueFull { .. } => Failure::Unavailable(error.to_string()),

@@ -7,6 +7,8 @@
 //! iOS, and `server` adds the batching driver, the disk and the executor of Linux.
 
 #[cfg(feature = "system")]
+mod allocator;
+#[cfg(feature = "system")]
 mod clock;
 mod disk;
 #[cfg(feature = "server")]
@@ -53,6 +55,7 @@ pub use random::{OsRandom, Random, SeededRandom};
 pub use time::{Now, Time};
 #[cfg(feature = "system")]
 pub use {
+    allocator::fix_mmap_threshold,
     clock::read_clock,
     driver_state::{DriverCounters, PartitionSwitch},
     page_cache::read_page_cache,

@@ -29,6 +29,7 @@ pub use publisher::{
     CommandStatus, Edit, FilterVersion, FilterWriter, Outcome, Planner, Publication, PublicationId, PublishError,
     Publisher, PublisherStatus, Query, Request, RequestMode, create_seed_file,
 };
+pub use replica::steps::get_diff_size_limit;
 pub use replica::{
     HistoryConflict, HistoryError, PeerStatus, ReplicaStatus, SEED_FILE_NAME, SavedContents, Staleness,
     export_seed_file, list_saved_versions, list_version_files, read_change_counts, read_history_serial,

@@ -22,6 +22,7 @@ mod publication;
 mod run;
 mod scheduler;
 mod simulation;
+mod transfers;
 mod workload;
 
 pub use adversary::{Attack, FaultyWorker, MisbehavingSessions, Misbehavior, intercept_frontend};
@@ -32,7 +33,9 @@ pub use faults::{DiskFault, Fault, FaultId, HostFault};
 pub use parameters::Parameters;
 pub use planted::PlantedBug;
 pub use run::{
-    SeedFailure, SeedPlan, compare_with_idle_run, draw_seed_plan, run_seed, run_seed_in_first_profile, run_seeds,
+    FIRST_TRANSFER_SEED, SeedFailure, SeedPlan, compare_with_idle_run, draw_seed_plan, run_seed,
+    run_seed_in_first_profile, run_seeds,
 };
 pub use scheduler::Schedule;
 pub use simulation::Simulation;
+pub use transfers::QueuedUpdate;

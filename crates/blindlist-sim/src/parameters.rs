@@ -32,6 +32,8 @@ pub struct Parameters {
     pub is_intercepted: bool,
     /// What further sessions do at the first group of operator A, and their number. They have one address.
     pub misbehaving_sessions: Option<(Misbehavior, u32)>,
+    /// The time in which three lanes carry the table, if the run fills it.
+    pub transfer_time: Option<Duration>,
     /// A bug to plant, so that a test can show that a checker finds it.
     pub planted_bug: Option<PlantedBug>,
 }
@@ -96,6 +98,7 @@ impl Default for Parameters {
             profile_change: None,
             is_intercepted: false,
             misbehaving_sessions: None,
+            transfer_time: None,
             planted_bug: None,
         }
     }

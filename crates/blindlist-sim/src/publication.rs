@@ -1,13 +1,13 @@
 //! The list updates that the simulation submits, and the check that saved versions are made of exactly those.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use blindlist_protocol::{Manifest, Role, SlotFormat, SlotKind};
 use blindlist_runtime::simulation::{HostId, draw_bool, draw_duration};
 use blindlist_runtime::{Random, Time};
-use blindlist_server::{Edit, Publication, PublicationId, Request, RequestMode};
+use blindlist_server::{Edit, Publication, PublicationId, Publisher, Request, RequestMode};
 use blindlist_table::{Change, Geometry, MAX_DETAIL_SIZE, Metadata, Record, RecordKind, Table, ThreatType};
 use blindlist_url::hash_expression;
 
@@ -15,7 +15,7 @@ use crate::collisions::CollisionFinder;
 use crate::ledger::{Ledger, List};
 use crate::parameters::choose;
 use crate::process::Process;
-use crate::{Cluster, Parameters};
+use crate::{Cluster, Parameters, QueuedUpdate};
 
 pub(crate) const SITE_COUNT: u64 = 8;
 /// Every update lists this expression. As in each of its records, the detail is the index of the update.
@@ -45,8 +45,12 @@ pub(crate) struct Publications {
     resize_probability: f64,
     /// The `max_records` of a resize.
     record_range: RangeInclusive<u64>,
-    /// The index of the update that each publisher process has accepted and not finished.
-    pending: BTreeMap<HostId, (PublicationId, usize)>,
+    /// Whether the table is full, so that no update replaces the list or adds records.
+    is_table_full: bool,
+    /// The updates that the next leader gets at once.
+    queued: VecDeque<QueuedUpdate>,
+    /// The index of each update that a publisher process has accepted and not finished.
+    pending: BTreeMap<(HostId, PublicationId), usize>,
     start_counts: BTreeMap<HostId, u64>,
     interval: Option<Duration>,
     next_time: Time,
@@ -68,6 +72,8 @@ impl Publications {
             resize_probability: parameters.resize_probability,
             record_range: parameters.spec.generation.max_records
                 ..=parameters.spec.create_link_profile().get_max_geometry().max_records(),
+            is_table_full: parameters.transfer_time.is_some(),
+            queued: VecDeque::new(),
             pending: BTreeMap::new(),
             start_counts: BTreeMap::new(),
             interval: None,
@@ -85,6 +91,15 @@ impl Publications {
 
     pub fn request_update(&mut self, extra_record_count: usize) {
         self.requested = Some(extra_record_count);
+    }
+
+    pub fn queue_update(&mut self, update: QueuedUpdate) {
+        self.queued.push_back(update);
+    }
+
+    /// Returns whether an update has no outcome yet.
+    pub fn has_queued_updates(&self) -> bool {
+        !self.queued.is_empty() || !self.pending.is_empty()
     }
 
     /// Lets the next update give the table the stripes of the link profiles.
@@ -130,7 +145,7 @@ impl Publications {
     ) -> Result<(), String> {
         if cluster.get_time() >= self.next_time {
             self.set_interval(cluster.get_time(), self.interval);
-            self.requested.get_or_insert(if self.random.next_below(20) == 0 { 100 } else { 0 });
+            self.requested.get_or_insert(if self.random.next_below(20) == 0 && !self.is_table_full { 100 } else { 0 });
         }
         // Each publisher that takes itself for the leader gets its own update, so that two of them compete for one version number.
         for host in cluster.list_role(Role::Publisher) {
@@ -138,7 +153,7 @@ impl Publications {
             if cluster.get_start_count(host)
                 != self.start_counts.insert(host, cluster.get_start_count(host)).unwrap_or(0)
             {
-                self.pending.remove(&host);
+                self.pending.retain(|&(other, _), _| other != host);
             }
             let is_writer = cluster.get_publisher_status(host).is_some_and(|status| status.is_leader)
                 || takeover_host.take_if(|target| *target == host && self.requested.is_some()).is_some();
@@ -159,8 +174,7 @@ impl Publications {
     ) -> Result<(), String> {
         let Process::Publisher(publisher) = process else { return Ok(()) };
         while let Some((id, result)) = publisher.poll_outcome() {
-            let pending = self.pending.remove(&host).filter(|&(expected, _)| expected == id);
-            let (_, index) = pending.ok_or("the publisher reported an unknown publication")?;
+            let index = self.pending.remove(&(host, id)).ok_or("the publisher reported an unknown publication")?;
             let Ok(outcome) = result else { continue };
             if ledger.get_list(outcome.version).and_then(find_update_index) != Some(index) {
                 return Err(format!(
@@ -171,23 +185,53 @@ impl Publications {
             self.acknowledged_count += 1;
             self.requested = None;
         }
-        if let Some(extra_record_count) = self.requested.filter(|_| is_writer && !self.pending.contains_key(&host)) {
+        while let Some(queued) = self.queued.pop_front_if(|_| is_writer) {
+            let (mut update, mut geometry) = (self.draw_update(0), None);
+            match queued {
+                QueuedUpdate::Changes(count) => update.changes.extend(self.draw_bulk_changes(count)),
+                QueuedUpdate::Resize(max_records) => geometry = Geometry::new(max_records).ok(),
+            }
+            self.submit_update(host, publisher, update, geometry);
+        }
+        let is_idle = !self.pending.keys().any(|&(other, _)| other == host);
+        if let Some(extra_record_count) = self.requested.filter(|_| is_writer && is_idle) {
             let mut update = self.draw_update(extra_record_count);
-            if let Some(version) = ledger.get_version(ledger.get_newest_number()) {
+            if let Some(version) = ledger.get_version(ledger.get_newest_number()).filter(|_| !self.is_table_full) {
                 self.add_collisions(&mut update, version.manifest());
             }
-            tracing::info!("submitting update {} to host {host}", self.updates.len());
-            let (Publication { changes, replace, .. }, geometry) = (update.clone(), self.draw_geometry());
-            let is_layout_requested = std::mem::take(&mut self.is_layout_requested);
-            let planner = move |table: &Table, _: &Metadata| {
-                let geometry = geometry.or(is_layout_requested.then(|| table.geometry()));
-                Ok(Edit { changes, replace, geometry, ..Edit::default() })
-            };
-            let request = Request { planner: Box::new(planner), mode: RequestMode::Write };
-            self.pending.insert(host, (publisher.submit_request(request), self.updates.len()));
-            self.updates.push(update);
+            let geometry = self.draw_geometry();
+            self.submit_update(host, publisher, update, geometry);
         }
         Ok(())
+    }
+
+    fn submit_update(
+        &mut self,
+        host: HostId,
+        publisher: &mut Publisher,
+        update: Publication,
+        geometry: Option<Geometry>,
+    ) {
+        tracing::info!("submitting update {} to host {host}", self.updates.len());
+        let Publication { changes, replace, .. } = update.clone();
+        let is_layout_requested = std::mem::take(&mut self.is_layout_requested);
+        let planner = move |table: &Table, _: &Metadata| {
+            let geometry = geometry.or(is_layout_requested.then(|| table.geometry()));
+            Ok(Edit { changes, replace, geometry, ..Edit::default() })
+        };
+        let request = Request { planner: Box::new(planner), mode: RequestMode::Write };
+        self.pending.insert((host, publisher.submit_request(request)), self.updates.len());
+        self.updates.push(update);
+    }
+
+    /// Gives the first `count` records of a full table details that do not compress.
+    fn draw_bulk_changes(&mut self, count: usize) -> Vec<Change> {
+        let draw_record = |index| {
+            let detail =
+                String::from_iter((0..MAX_DETAIL_SIZE).map(|_| char::from(b'0' + self.random.next_below(75) as u8)));
+            Record::new(hash_expression(&format!("bulk{index}.test/")), ThreatType::Malware, &detail)
+        };
+        (0..count).map(draw_record).map(|record| Change::Upsert(record.expect("the detail is valid"))).collect()
     }
 
     /// Returns the geometry to which an update resizes the table, if it does.
@@ -236,12 +280,13 @@ impl Publications {
                 detail.truncate(choose(random, &[10, 50, 51, 100, 130, MAX_DETAIL_SIZE]));
             }
             let record = Record::new(hash, kind, &detail).expect("the detail has at most 200 bytes");
-            match random.next_below(option_count) {
+            // A full table is slow to patch, so its updates change few expressions.
+            match random.next_below(if self.is_table_full && option_count > 1 { 40 } else { option_count }) {
                 0 => changes.push(Change::Upsert(record)),
                 1 => changes.push(Change::Delete(hash)),
                 _ => {}
             }
         }
-        Publication { changes, replace: random.next_below(5) == 0, dry_run: false }
+        Publication { changes, replace: random.next_below(5) == 0 && !self.is_table_full, dry_run: false }
     }
 }

@@ -12,7 +12,11 @@ use blindlist_runtime::{Random, SeededRandom, lock};
 
 use crate::parameters::choose;
 use crate::scheduler::Scheduler;
+use crate::transfers::run_transfers;
 use crate::{Parameters, Promise, Schedule, Simulation, Statistics, Violation};
+
+/// The seeds from this one on have a full table, narrow lanes and queued publications.
+pub const FIRST_TRANSFER_SEED: u64 = 1_000_000_000;
 
 const FAULT_PERIOD: Duration = Duration::from_secs(36);
 const UPDATE_INTERVAL: Duration = Duration::from_secs(5);
@@ -44,6 +48,11 @@ pub fn draw_seed_plan(seed: u64) -> SeedPlan {
 
 fn draw_plan(seed: u64, may_change_profile: bool) -> SeedPlan {
     let mut random = SeededRandom::new(seed);
+    if seed >= FIRST_TRANSFER_SEED {
+        let schedule = choose(&mut random, &[Schedule::Transfers, Schedule::Transfers, Schedule::Unrestricted]);
+        let parameters = Parameters::draw_for_transfers(&mut random);
+        return SeedPlan { schedule, parameters, has_idle_run: false, run_seed: random.next_u64() };
+    }
     let mut schedule = choose(
         &mut random,
         &[
@@ -114,7 +123,8 @@ fn run_plan(SeedPlan { schedule, parameters, has_idle_run, run_seed }: SeedPlan)
         ("seeds with hundreds of clients", parameters.client_count >= 200),
         ("seeds with misbehaving sessions", parameters.misbehaving_sessions.is_some()),
     ];
-    let run = |parameters| run_schedule(run_seed, parameters, schedule);
+    let run_faults = if parameters.transfer_time.is_some() { run_transfers } else { run_schedule };
+    let run = |parameters| run_faults(run_seed, parameters, schedule);
     let simulation = if has_idle_run { compare_with_idle_run(parameters, run) } else { run(parameters) }?;
     let mut statistics = simulation.statistics().clone();
     statistics.add_count(&format!("seeds {schedule:?}"), 1);

@@ -23,6 +23,8 @@ pub enum Schedule {
     Tolerated,
     /// One worker of each operator at a time is dead, paused, or cut off from the stores. Every slot must be on time.
     SingleWorker,
+    /// Rare faults like those of [`Tolerated`](Self::Tolerated), and restarts of two or three stores of an operator.
+    Transfers,
     /// Any fault on any host, also on whole roles and operators.
     Unrestricted,
     /// Frequent faults of stores and publishers only, aimed at the steps of a publication.
@@ -36,7 +38,7 @@ pub enum Schedule {
 impl Schedule {
     /// Returns whether redundancy must hide every fault from the clients' users.
     pub(crate) fn is_tolerated(self) -> bool {
-        matches!(self, Self::Tolerated | Self::SingleWorker)
+        matches!(self, Self::Tolerated | Self::SingleWorker | Self::Transfers)
     }
 }
 
@@ -77,6 +79,7 @@ impl Scheduler {
         }
         let max_gap_ms = match self.schedule {
             Schedule::Tolerated | Schedule::SingleWorker | Schedule::Replication | Schedule::Restores => 1500,
+            Schedule::Transfers => 20_000,
             Schedule::Unrestricted | Schedule::Malicious => choose(&mut *self.random, &[500, 8000]),
         };
         let time_scale = simulation.cluster().parameters().get_time_scale();
@@ -86,6 +89,7 @@ impl Scheduler {
             let long_ms = 3 * u64::from(simulation.cluster().link_profile().freshness_ms) / 2;
             let max_ms = match fault {
                 Fault::Attack(..) => long_ms,
+                Fault::Hosts(ref hosts, _) if self.schedule == Schedule::Transfers && hosts.len() > 1 => 3000,
                 _ => choose(&mut *self.random, &[300, 3000, 3000, 8000 * u64::from(time_scale), long_ms]),
             };
             let end = now + self.draw_time(max_ms);
@@ -150,7 +154,8 @@ impl Scheduler {
                 Some(Fault::Hosts(vec![choose(&mut *self.random, &cluster.list_hosts())], self.draw_clock_step()))
             }
             (Schedule::Tolerated, 1) | (Schedule::Unrestricted, 0) => Some(Fault::Flood),
-            (Schedule::Tolerated, _) => self.draw_tolerated_fault(simulation),
+            (Schedule::Transfers, 0..6) => self.draw_store_restart(simulation),
+            (Schedule::Tolerated | Schedule::Transfers, _) => self.draw_tolerated_fault(simulation),
             (_, 1) if cluster.parameters().spec.publisher_count > 1 => Some(Fault::Takeover),
             (_, 10) => Some(self.draw_publication_fault(cluster)),
             (_, 2 | 11) => Some(Fault::Network(self.draw_conditions())),
@@ -191,6 +196,15 @@ impl Scheduler {
         let is_frontend = cluster.get_node_id(host).is_some_and(|node| node.role == Role::Frontend);
         let settling_time = SETTLING_TIME.max(cluster.link_profile().request_interval() * 2 * is_frontend.into());
         self.impaired_times.get(&host).is_some_and(|&time| cluster.get_time() < time + settling_time)
+    }
+
+    /// Returns a crash of several stores of one operator, while no other fault is active and every host serves.
+    fn draw_store_restart(&mut self, simulation: &Simulation) -> Option<Fault> {
+        let cluster = simulation.cluster();
+        let mut stores = cluster.list_nodes(choose(&mut *self.random, &Operator::BOTH), Role::Store);
+        let is_healthy = self.end_times.is_empty() && !stores.iter().any(|&host| self.is_impaired(cluster, host));
+        stores.truncate(choose(&mut *self.random, &[2, 3]));
+        is_healthy.then_some(Fault::Hosts(stores, HostFault::Crash(Crash::Kill, DiskFault::Current)))
     }
 
     fn draw_worker_fault(&mut self, cluster: &Cluster) -> Option<Fault> {

@@ -204,6 +204,11 @@ impl Table {
 }
 
 impl Geometry {
+    /// Returns the size of the rows of both sub-tables.
+    pub fn get_row_bytes(self) -> usize {
+        self.total_row_count() * size_of::<Row>()
+    }
+
     /// Fails if `record_count` exceeds `max_records`.
     pub fn check_record_count(self, record_count: u64) -> Result<(), TableError> {
         let max_records = self.max_records();

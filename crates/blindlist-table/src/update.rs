@@ -63,10 +63,10 @@ impl TableDiff {
         changes.filter(move |change| change.0 == subtable).map(|change| change.1)
     }
 
-    /// Returns the size of the changed rows, of whole records and of each stripe.
-    pub fn get_row_size(&self) -> usize {
-        let stripe_sizes = self.stripes.iter().map(|stripe| stripe.rows.len() * STRIPE_ROW_SIZE);
-        self.rows.len() * ROW_SIZE + stripe_sizes.sum::<usize>()
+    /// Returns the bytes that the changed rows and nodes take in memory.
+    pub fn get_memory_size(&self) -> usize {
+        let stripe_sizes = self.stripes.iter().map(|stripe| size_of_val(&*stripe.rows) + size_of_val(&*stripe.nodes));
+        size_of_val(&*self.rows) + size_of_val(&*self.nodes) + stripe_sizes.sum::<usize>()
     }
 }
 

@@ -147,7 +147,7 @@ fn describe_shortfall(
 
 #[cfg(test)]
 mod tests {
-    use blindlist_protocol::Profile;
+    use blindlist_protocol::{LinkProfile, Profile};
 
     use super::*;
 
@@ -168,6 +168,18 @@ mod tests {
         let message = describe_shortfall(&generation, &settings, 5e-3, 1, 2).unwrap();
         assert!(message.contains("512 slots takes 40 ms on 2 CPUs") && message.contains("needs 4 CPUs"), "{message}");
         assert_eq!(describe_shortfall(&generation, &settings, 5e-3, 1, 4), None);
+    }
+
+    #[test]
+    fn load_follows_the_tick_and_the_stripes_of_a_later_link_profile() {
+        let DeploymentSpec { generation, settings, .. } = DeploymentSpec::new(Profile::Fleet, 1_000_000).unwrap();
+        let link_profile =
+            LinkProfile { request_interval_ms: 10_000, stripe_count: 1, ..generation.create_link_profile() };
+        let later = generation.with_link_profile(&link_profile);
+        assert_eq!(get_batch_size(&later, &settings), 3 * get_batch_size(&generation, &settings) - 2);
+        assert!(
+            get_scanned_bytes(&later, &settings).unwrap() > 3.0 * get_scanned_bytes(&generation, &settings).unwrap()
+        );
     }
 
     #[test]

@@ -18,6 +18,8 @@ pub struct LayoutCosts {
     pub relative_scan_rate: f64,
     /// The share of its scan rate that a worker keeps while clients use several versions. journal/planned-topology.md has the run.
     mixed_version_efficiency: f64,
+    /// The memory of a store's table with its placement, trees and prefilter, in units of its rows.
+    pub table_memory_factor: f64,
 }
 
 const WHOLE_RECORD_COSTS: LayoutCosts = LayoutCosts {
@@ -26,6 +28,7 @@ const WHOLE_RECORD_COSTS: LayoutCosts = LayoutCosts {
     link_slot_size: 640.0,
     relative_scan_rate: 1.0,
     mixed_version_efficiency: 1.0,
+    table_memory_factor: 1.2,
 };
 
 const STRIPED_COSTS: LayoutCosts = LayoutCosts {
@@ -34,6 +37,7 @@ const STRIPED_COSTS: LayoutCosts = LayoutCosts {
     link_slot_size: 640.0,
     relative_scan_rate: 0.8,
     mixed_version_efficiency: 0.87,
+    table_memory_factor: 1.4,
 };
 
 /// Returns the costs of the layout of `generation`.
@@ -63,10 +67,18 @@ pub const PASS_SHARE_OF_TIMEOUT: f64 = 0.5;
 /// Clients choose groups at random, so a group has leases for this many standard deviations above the mean.
 pub const GROUP_SIZE_DEVIATIONS: f64 = 4.0;
 
-/// A worker's peak memory in units of its slices: a version with a new seed needs a second copy.
-pub const WORKER_MEMORY_FACTOR: usize = 2;
-/// The most bytes per second in a store's lanes to all workers. With more workers, each takes longer to refill.
-pub const MAX_WORKER_LANE_RATE: f64 = 120e6;
+/// A worker's peak memory in units of its slices: the table, a second one or a copy, and the overlays and patches of
+/// the live versions.
+pub const WORKER_MEMORY_FACTOR: f64 = 4.0;
+/// The memory of a process beside its tables and sessions.
+pub const PROCESS_BYTES: f64 = 200e6;
+/// An entry of one feed, with a URL of about 50 bytes.
+pub const FEED_STATE_BYTES_PER_RECORD: f64 = 100.0;
+/// A session, and its share of the slots in flight.
+pub const FRONTEND_BYTES_PER_LEASE: f64 = 1500.0;
+/// The most bytes per second in a store's lanes to all workers, which is half of a CPU.
+/// With more workers, each takes longer to refill, and a new table delays other versions for longer.
+pub const MAX_WORKER_LANE_RATE: f64 = 240e6;
 /// A recovering node is planned to pull from three stores.
 pub const RECOVERY_SOURCE_COUNT: f64 = 3.0;
 

@@ -33,6 +33,25 @@ impl Message for SliceAssignment {
     const MAX_SIZE: usize = 519;
 }
 
+/// What a store adds to the [`SliceAssignment`] that precedes it in the tick, unless it is empty.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PatchDetails {
+    /// The saved versions of the table before that of `patch_bases`. The store serves patches from any to any other.
+    pub previous_bases: Vec<VersionKey>,
+    /// The next saved versions that change many rows, in ascending order. A patch should not reach past one.
+    pub large_versions: Vec<VersionId>,
+}
+
+impl PatchDetails {
+    /// The largest length of `large_versions`.
+    pub const MAX_LARGE_VERSION_COUNT: usize = 4;
+}
+
+impl Message for PatchDetails {
+    const KIND: u8 = 54;
+    const MAX_SIZE: usize = 298;
+}
+
 /// The versions that a worker holds completely. It goes to the stores and to the frontends of the worker's cell.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct WorkerStatus {
@@ -142,7 +161,7 @@ impl Message for FreshnessGrant {
 /// What each control link carries in every control interval.
 #[derive(Clone, Copy, Debug)]
 pub struct ControlShapes {
-    /// A [`SliceAssignment`] and the lane.
+    /// A [`SliceAssignment`], its [`PatchDetails`] and the lane.
     pub store_to_worker: Shape,
     /// A [`WorkerStatus`] and a lane request.
     pub worker_to_store: Shape,
@@ -160,7 +179,10 @@ impl ControlShapes {
             Shape::fit_frames(settings.datagram_size, &frames, lane_bytes).map_err(ConfigError::from_cause)
         };
         Ok(Self {
-            store_to_worker: fit_frames(&[SliceAssignment::MAX_SIZE], settings.worker_lane_bytes)?,
+            store_to_worker: fit_frames(
+                &[SliceAssignment::MAX_SIZE, PatchDetails::MAX_SIZE],
+                settings.worker_lane_bytes,
+            )?,
             worker_to_store: fit_frames(&[WorkerStatus::MAX_SIZE, ObjectName::get_long_request_size()], 0)?,
             store_to_frontend: fit_frames(&[FreshnessGrant::MAX_SIZE], settings.frontend_lane_bytes)?,
             frontend_to_store: fit_frames(

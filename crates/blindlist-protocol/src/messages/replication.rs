@@ -92,7 +92,8 @@ pub struct ReplicaReport {
     pub receipt: Option<Delegated<Receipt>>,
     /// The numbers of the sender's oldest and newest snapshot. It holds every version from the oldest to `saved`.
     pub snapshots: Option<(u64, u64)>,
-    /// The version `saved`, if the store vouches for it for the whole freshness bound and has voted for no successor.
+    /// The version `saved`, if the store vouches for it for the whole freshness bound and has voted for no successor,
+    /// or if the leader has proposed no successor and cannot renew it before a new table reaches the workers.
     pub current: Option<CurrentVersion>,
     /// The tables that the store's operator can serve.
     pub layout_limits: LayoutLimits,
@@ -119,6 +120,46 @@ pub struct CreationAges {
 impl Message for CreationAges {
     const KIND: u8 = 65;
     const MAX_SIZE: usize = 377;
+}
+
+/// A version with a new table that the leader has built and not proposed. Stores stage it for their workers.
+///
+/// It takes no part in the agreement, so the leader may withdraw it at any time.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Offer {
+    /// The successor of the leader's saved version, or `None` if it offers nothing.
+    pub version: Option<VersionId>,
+}
+
+impl Message for Offer {
+    const KIND: u8 = 69;
+    const MAX_SIZE: usize = 43;
+}
+
+/// Whether a store's workers allow a vote for its staged version.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Readiness {
+    /// They would be left without a version to serve.
+    #[default]
+    Waiting,
+    /// They hold the version, or will get it in time.
+    Ready,
+    /// They will not get it in time, and the wait for them has timed out.
+    TimedOut,
+}
+
+/// A store's answer to an [`Offer`], sent in every tick.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OfferResponse {
+    /// The staged version, if any.
+    pub version: Option<VersionKey>,
+    /// The state of the store's workers.
+    pub readiness: Readiness,
+}
+
+impl Message for OfferResponse {
+    const KIND: u8 = 70;
+    const MAX_SIZE: usize = 10;
 }
 
 /// A store's statement that a proposed version does not follow from its parent. The publisher then checks its memory.
@@ -182,12 +223,16 @@ impl HistoryObject {
 
 /// Returns what every replication link carries in each tick: a report, a history certificate, two lane requests and the lane.
 ///
-/// A publisher also sends its [`CreationAges`], and a store its last [`Rejection`].
+/// A publisher also sends its [`CreationAges`] and [`Offer`], and a store its last [`Rejection`] and [`OfferResponse`].
 pub fn compute_replication_shape(replication: &Replication, sender: Role) -> Result<Shape, ConfigError> {
-    let statement_size = if sender == Role::Publisher { CreationAges::MAX_SIZE } else { Rejection::MAX_SIZE };
+    let (offer_size, statement_size) = match sender {
+        Role::Publisher => (Offer::MAX_SIZE, CreationAges::MAX_SIZE),
+        _ => (OfferResponse::MAX_SIZE, Rejection::MAX_SIZE),
+    };
     let frames = [
         (ReplicaReport::MAX_SIZE, 1),
         (HistoryCertificate::MAX_SIZE, 1),
+        (offer_size, 1),
         (statement_size, 1),
         (get_lane_request_size(HistoryObject::MAX_NAME_SIZE), 2),
     ];
@@ -247,6 +292,9 @@ mod tests {
         let ages = CreationAges { ages_ms: vec![(version, u32::MAX); crate::MAX_LIVE_VERSIONS] };
         assert_eq!(encode(&ages).len(), CreationAges::MAX_SIZE);
         assert_eq!(encode(&Rejection { version }).len(), Rejection::MAX_SIZE);
+        assert_eq!(encode(&Offer { version: Some(version) }).len(), Offer::MAX_SIZE);
+        let response = OfferResponse { version: Some(version.get_key()), readiness: Readiness::TimedOut };
+        assert_eq!(encode(&response).len(), OfferResponse::MAX_SIZE);
         let summary =
             ReplicaSummary { is_seeded: true, lost_number: u64::MAX, unix_seconds: u64::MAX, aged_number: u64::MAX };
         assert!(encode(&summary).len() <= ReplicaSummary::MAX_SIZE);

@@ -2,8 +2,8 @@
 //!
 //! A frontend lists a version while two stores vouch for it, counted from its own request. It starts to list it when
 //! every responsive worker that is not empty holds it, or 30 control ticks after `k` workers of every partition, or
-//! half of a pool, do. A worker whose versions all expire soon does not count, so one current worker keeps a pool
-//! serving. It stops while fewer hold it and a newer one is listed. A status has the version of the client's
+//! all but the spare ones of a pool, do. A worker whose versions all expire soon does not count, so one current worker keeps a pool
+//! serving. It stops while fewer than `k`, or half of a pool, hold it and a newer one is listed. A status has the version of the client's
 //! last slot and the newest two. Once the newest is a tick old, the successor of the client's version replaces the
 //! second newest, so that a client without static files catches up through its lanes.
 
@@ -185,20 +185,21 @@ impl VersionSet {
         for version in self.known.values_mut().rev() {
             let coverage = workers.get_coverage(version.id.get_key(), &lasting_versions);
             version.is_dropped = coverage == Coverage::Insufficient && is_newer_served;
-            if coverage != Coverage::Insufficient && version.signed_manifest.is_some() {
+            let is_oldest = Some(version.id.number) == oldest_number;
+            if (coverage > Coverage::Partial || is_oldest) && version.signed_manifest.is_some() {
                 let waited = now.time - *version.decodable_since.get_or_insert(now.time);
                 // With frequent versions, the workers would retire each one before its timeout.
                 let has_successor = Some(version.id.number) < newest_number;
                 let timeout = match coverage {
                     // The wait keeps clients on an older version. Without one, as after a restart, it would only refuse them.
-                    _ if Some(version.id.number) == oldest_number => Duration::ZERO,
+                    _ if is_oldest => Duration::ZERO,
                     Coverage::Complete => Duration::ZERO,
                     Coverage::WithoutSpare => self.rollout_timeout + self.parity_timeout,
                     _ => self.rollout_timeout,
                 };
                 version.is_rolled_out |= has_successor || waited >= timeout;
-                is_newer_served |= version.is_served(now.time);
             }
+            is_newer_served |= coverage != Coverage::Insufficient && version.is_served(now.time);
         }
     }
 

@@ -23,7 +23,9 @@ pub(super) struct ActivePublication {
     parent_number: u64,
     start_time: Time,
     preparation: Arc<Mutex<Option<Preparation>>>,
-    prepared: Option<(Outcome, VersionId)>,
+    pub prepared: Option<(Outcome, VersionId)>,
+    /// Whether the stores may give the version's new table to their workers.
+    pub is_offered: bool,
     /// The job sets it before `preparation`, if the lanes cannot carry the prefilter delta.
     staged_delta_file: Arc<Mutex<Option<Vec<u8>>>>,
 }
@@ -53,15 +55,16 @@ impl Publisher {
             || saved > 0 && self.replica.peers().lacks_granting_quorum(saved, now);
         let is_renewal =
             has_room && !is_dry_run_next && self.renewal_timer.poll_renewal(lacks_grants.then_some(saved), now.time);
+        // Only a successor frees the table of a withdrawn offer, and a version is as old as its manifest.
+        let is_periodic_due = self.replica.get_staged_id().is_some() && has_passed(generation.min_version_interval_ms)
+            || has_passed(generation.publish_interval_ms.saturating_sub(self.pacer.get_staging_ms(saved)));
         // A renewal restarts the least interval between versions, so a publication that it left waiting could starve.
         let is_write_due = is_renewal || has_passed(generation.min_version_interval_ms);
         // No store vouches for a restore's base, so lookups would wait for any changes to reach the workers.
         let may_write = is_write_due && !is_base;
         let (id, request) = match self.queue.pop_front_if(|_| may_write || is_dry_run_next) {
             Some((id, request)) => (Some(id), request),
-            None if is_renewal || (saved > 0 && has_passed(generation.publish_interval_ms)) => {
-                (None, Publication::default().into())
-            }
+            None if is_renewal || saved > 0 && is_periodic_due => (None, Publication::default().into()),
             None => return,
         };
         // The planner still runs, since it collects the edits that await the result.
@@ -89,6 +92,7 @@ impl Publisher {
             start_time: now.time,
             preparation: Arc::clone(&preparation),
             prepared: None,
+            is_offered: false,
             staged_delta_file: Arc::clone(&staged_delta_file),
         });
         self.replica.start_staging(move |list| {
@@ -107,7 +111,7 @@ impl Publisher {
     }
 
     /// Proposes the active publication once it is staged, and reports it once the stores have saved it.
-    pub(super) fn advance_active_publication(&mut self, view: &View, now: Time) {
+    pub(super) fn advance_active_publication(&mut self, view: &View, now: Now) {
         let Some(active) = &mut self.active else { return };
         let preparation = lock(&active.preparation).take();
         match preparation {
@@ -116,7 +120,7 @@ impl Publisher {
                 self.pacer.record_creation(version, active.start_time);
                 if let Some((files, contents)) = self.filter_files.as_mut().zip(lock(&active.staged_delta_file).take())
                 {
-                    files.start_staged_write(&self.replica, version, contents, now);
+                    files.start_staged_write(&self.replica, version, contents, now.time);
                 }
             }
             Some(result) => return self.finish_active_publication(result.map(|(outcome, _)| outcome)),
@@ -128,14 +132,15 @@ impl Publisher {
             Some(_) if view.has_both_quorums(|store| store.state.saved >= version.number) => {
                 self.finish_active_publication(Ok(outcome))
             }
-            None if self.filter_files.as_mut().is_some_and(|files| files.poll_staged_write(&mut self.replica, now)) => {
-            }
-            None if self.replica.get_staged_id() == Some(version) => {
-                let replaces_table = active.parent_number > 0 && self.replica.summary().staged_row_count.is_none();
-                if !replaces_table || self.pacer.admit_replacement(version.number, &self.replica, now) {
-                    self.proposer.iter_mut().for_each(|proposer| proposer.propose_new_version(version));
-                }
-            }
+            None if self
+                .filter_files
+                .as_mut()
+                .is_some_and(|files| files.poll_staged_write(&mut self.replica, now.time)) => {}
+            None if self.replica.get_staged_id() == Some(version) => match self.poll_offer(version, now) {
+                Ok(true) => self.proposer.iter_mut().for_each(|proposer| proposer.propose_new_version(version)),
+                Ok(false) => {}
+                Err(error) => self.finish_active_publication(Err(error)),
+            },
             _ => {}
         }
     }

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use blindlist_agreement::SEED_EPOCH;
 use blindlist_protocol::messages::replication::Ballot;
 use blindlist_protocol::{
-    ByteArray, Delegated, Digest, FilterDigests, LayoutLimits, LinkProfiles, Manifest, ManifestExtension, NodeId,
-    NodeSecret, TableLayout, Trust, VersionId,
+    ByteArray, ConfigError, Delegated, Digest, FilterDigests, LayoutLimits, LinkProfiles, Manifest, ManifestExtension,
+    NodeId, NodeSecret, TableLayout, Trust, VersionId,
 };
 use blindlist_runtime::Random;
 use blindlist_table::{Delta, Metadata, PopularSites, Seed, Table, TableError, get_max_metadata_size};
@@ -75,6 +75,16 @@ pub fn create_seed_file(
     let version = Some(signed.get_unverified().compute_id());
     let ballot = Ballot { history_id: builder.trust.deployment_id(), epoch: SEED_EPOCH, version };
     Ok(encode_seed_file(&SeedProof::Proposed(Box::new(Delegated::sign(ballot, &builder.secret))), &bytes))
+}
+
+/// Fails with the first store whose limits `check` refuses.
+pub(super) fn check_store_limits(
+    store_limits: &[(NodeId, LayoutLimits)],
+    check: impl Fn(LayoutLimits) -> Result<(), ConfigError>,
+) -> Result<(), PublishError> {
+    store_limits.iter().try_for_each(|&(store, limits)| {
+        check(limits).map_err(|error| PublishError::Layout(format!("at {store}, {error}")))
+    })
 }
 
 impl VersionBuilder {
@@ -147,10 +157,7 @@ impl VersionBuilder {
     ) -> Result<(), PublishError> {
         layout.geometry.check_record_count(record_count)?;
         link_profiles.check_layout(layout).map_err(|error| PublishError::Layout(error.to_string()))?;
-        self.store_limits.iter().try_for_each(|(store, limits)| {
-            let result = limits.check_resize(layout.geometry, link_profiles.serial);
-            result.map_err(|error| PublishError::Layout(format!("at {store}, {error}")))
-        })
+        check_store_limits(&self.store_limits, |limits| limits.check_resize(layout.geometry, link_profiles.serial))
     }
 
     fn stage_first_version(

@@ -10,7 +10,8 @@ use blindlist_table::Prefilter;
 
 use super::filter_writer::{FOREIGN_DIRECTORY_ERROR, FilterVersion, FilterWriter};
 use crate::replica::Replica;
-use crate::replica::list::{List, RECENT_VERSION_COUNT};
+use crate::replica::list::List;
+use crate::replica::steps::RECENT_VERSION_COUNT;
 
 const RETRY_DELAY: Duration = Duration::from_secs(2);
 /// The next version waits this long for the files of an earlier one. One delta later covers the versions without files.

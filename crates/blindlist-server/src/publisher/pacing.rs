@@ -76,6 +76,13 @@ impl VersionPacer {
         self.save_times.get(&number).map_or(Duration::MAX, |saved| saved.initial_age.saturating_add(now - saved.time))
     }
 
+    /// Returns the milliseconds from the creation of the version `number` by this process until it was saved, or else 0.
+    pub fn get_staging_ms(&self, number: u64) -> u32 {
+        let creation = self.creation_times.iter().find(|(version, _)| version.number == number);
+        let times = self.save_times.get(&number).zip(creation);
+        times.map_or(0, |(saved, &(_, time))| u32::try_from((saved.time - time).as_millis()).unwrap_or(u32::MAX))
+    }
+
     /// Returns whether the version that the successor of `saved` retires has been superseded for the follow time.
     ///
     /// Each younger version needs a part of that, so that a burst is followed by short waits instead of a long one.
@@ -90,7 +97,7 @@ impl VersionPacer {
         })
     }
 
-    /// Returns whether the version `number`, which replaces its parent's table, may be proposed, and records it if so.
+    /// Returns whether the version `number`, which replaces its parent's table, may be offered, and records it if so.
     ///
     /// A pool's worker holds two tables, so it drops the one before the previous replacement. This is the
     /// least wait, which holds even if the stores have restarted. They extend it by the time of the rollout.

@@ -147,6 +147,11 @@ pub enum PublishError {
     /// The requester no longer waits, and the request has not started.
     #[error("the request was withdrawn")]
     Withdrawn,
+    /// The saved version needs a renewal before a new table would reach the workers. The list is unchanged.
+    #[error(
+        "the key that signed the saved version was revoked during the transfer of the new table; repeat the command"
+    )]
+    SignerRevoked,
     /// The publisher lost its epoch. Submitting the publication again is harmless.
     #[error("a publisher with a higher epoch interrupted the publication, which may or may not have been saved")]
     Interrupted,

@@ -21,7 +21,8 @@
 //! The manifest's `delta` is `BLAKE3(BLAKE3(popular-site set) || BLAKE3(delta))`. The first version has only a
 //! snapshot. The lanes carry these same delta and snapshot files.
 
-use std::{fmt, io};
+use std::fmt;
+use std::io::{self, Write};
 
 use blindlist_protocol::{
     CertifiedManifest, DecodeError, Delegated, Digest, Manifest, SavedVersion, Trust, TrustError, VersionId,
@@ -100,9 +101,20 @@ fn get_header(format: &str) -> String {
 
 /// Returns a file in `format`: its header, `parts` and a checksum of both.
 pub(crate) fn seal_file(format: &str, parts: &[&[u8]]) -> Vec<u8> {
-    let mut bytes = get_header(format).into_bytes();
-    bytes.reserve_exact(parts.iter().map(|part| part.len()).sum::<usize>() + CHECKSUM_SIZE);
-    parts.iter().for_each(|part| bytes.extend_from_slice(part));
+    seal_in_place(format, parts, Vec::new())
+}
+
+/// Like [`seal_file`], with `bytes` as the last part. It is not copied, since a snapshot takes gigabytes.
+fn seal_in_place(format: &str, parts: &[&[u8]], mut bytes: Vec<u8>) -> Vec<u8> {
+    let header = get_header(format);
+    let (prefix_size, size) = (header.len() + parts.iter().map(|part| part.len()).sum::<usize>(), bytes.len());
+    bytes.reserve_exact(prefix_size + CHECKSUM_SIZE);
+    bytes.resize(prefix_size + size, 0);
+    bytes.copy_within(..size, prefix_size);
+    let mut prefix = &mut bytes[..prefix_size];
+    for part in [header.as_bytes()].iter().chain(parts) {
+        prefix.write_all(part).expect("prefix_size is the size of the parts");
+    }
     let checksum = Digest::compute(&bytes);
     bytes.extend_from_slice(&checksum.0);
     bytes
@@ -212,10 +224,15 @@ impl<'a> VersionFile<'a> {
     }
 
     pub fn encode(&self, kind: FileKind) -> Vec<u8> {
+        self.encode_with_payload(kind, Vec::new())
+    }
+
+    /// Returns the file with `payload` appended to its own.
+    pub fn encode_with_payload(&self, kind: FileKind, payload: Vec<u8>) -> Vec<u8> {
         let header = encode(&(&self.signed, self.popular_sites.len()));
         let metadata_header = self.metadata_digests.map(|digests| encode(&(digests, self.metadata.len())));
         let parts = [&header, &metadata_header.unwrap_or_default(), self.metadata, self.popular_sites, self.payload];
-        seal_file(kind.as_str(), &parts)
+        seal_in_place(kind.as_str(), &parts, payload)
     }
 
     /// Checks the checksum, the signature and a delta's digest. Only the roots authenticate a snapshot's payload.

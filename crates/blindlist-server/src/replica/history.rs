@@ -8,7 +8,7 @@ use blindlist_protocol::messages::replication::ReplicaReport;
 use blindlist_protocol::{CertifiedManifest, MIN_RESTORE_DISTANCE, Manifest, VersionId, VersionKey};
 
 use super::files::{FileKind, FileName};
-use super::list::RECENT_VERSION_COUNT;
+use super::steps::RECENT_VERSION_COUNT;
 
 /// A saved version whose certificate has been verified.
 pub(crate) struct Entry {

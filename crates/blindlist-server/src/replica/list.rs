@@ -1,24 +1,20 @@
 //! The list of one version in memory, with its differences from recent versions. Only jobs use it.
 
-use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::{Arc, Mutex, MutexGuard};
 
-use blindlist_protocol::messages::control::SliceAssignment;
 use blindlist_protocol::{
-    ByteArray, Delegated, Digest, FilterDigests, MAX_LIVE_VERSIONS, MIN_LIVE_VERSIONS, Manifest, TableLayout, Trust,
-    VersionId, is_successor_number,
+    ByteArray, Delegated, Digest, FilterDigests, Manifest, TableLayout, Trust, VersionId, is_successor_number,
 };
 use blindlist_table::{
     Applied, Delta, METADATA_SHARD_COUNT, Metadata, PopularSites, PrefilterApplied, PrefilterError, PrefilterFormat,
-    PrefilterState, ROW_SIZE, SUBTABLE_COUNT, Seed, Stripe, Table, TableDiff,
+    PrefilterState, Seed, Stripe, Table, TableDiff,
 };
 
 use super::files::{FileKind, HistoryError, VersionFile, check_field};
 use super::metadata::VersionMetadata;
+use super::steps::{StepRetention, StepSummary, Steps};
 
-/// The saved versions whose table and prefilter differences are kept.
-pub(crate) const RECENT_VERSION_COUNT: u64 = SliceAssignment::MAX_PATCH_BASE_COUNT as u64;
 const DENSITY_SAMPLE_ROW_COUNT: usize = 64;
 
 /// The list, which only the jobs of the compute executor lock.
@@ -29,16 +25,6 @@ impl SharedList {
     pub fn lock_list(&self) -> MutexGuard<'_, Option<List>> {
         self.0.lock().expect("no job panics while it holds the list")
     }
-}
-
-/// A saved version and its differences from its parent.
-struct VersionTransition {
-    id: VersionId,
-    manifest: Manifest,
-    diff: Option<TableDiff>,
-    /// Holds the parent's table if the version replaced it, for as long as the parent is live.
-    replacement: Option<Applied>,
-    filter_delta: Option<Vec<u8>>,
 }
 
 /// What restores the prefilter of the newest saved version.
@@ -62,18 +48,30 @@ struct StagedChange {
 }
 
 /// What workers can obtain from a [`List`].
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub(crate) struct ListSummary {
-    /// The lowest version number that diffs connect to the newest version, staged or saved.
-    pub patch_floor: u64,
+    /// The recent saved versions and then the staged one.
+    pub steps: Vec<StepSummary>,
     /// The lowest version number whose table can be reconstructed.
     pub slice_floor: u64,
-    /// The rows that the staged version changes, or `None` if it replaces the whole table.
-    pub staged_row_count: Option<usize>,
+    /// The memory that the differences of the saved versions take.
+    pub step_bytes: usize,
     /// The share of the table's bytes that are not zero, in a sample.
     pub density: f64,
     /// The layout of the newest version, staged or saved.
     pub layout: Option<TableLayout>,
+}
+
+impl ListSummary {
+    /// Returns the steps up to the version `number`.
+    pub fn get_steps_until(&self, number: u64) -> &[StepSummary] {
+        &self.steps[..self.steps.partition_point(|step| step.id.number <= number)]
+    }
+
+    /// Returns whether `version` is recent and has replaced the table of its parent.
+    pub fn replaces_table(&self, version: VersionId) -> bool {
+        self.steps.iter().skip(1).rfind(|step| step.id == version).is_some_and(|step| step.row_count.is_none())
+    }
 }
 
 pub(crate) struct List {
@@ -82,8 +80,7 @@ pub(crate) struct List {
     /// The version of the last step.
     base: Delegated<Manifest>,
     base_metadata: VersionMetadata,
-    /// Consecutive versions, never empty. An unsaved version 1 is a step too, since it has no parent to return to.
-    steps: VecDeque<VersionTransition>,
+    steps: Steps,
     staged: Option<StagedChange>,
 }
 
@@ -151,15 +148,8 @@ impl List {
         metadata: VersionMetadata,
         signed: Delegated<Manifest>,
     ) -> Self {
-        let manifest = signed.get_unverified().clone();
-        let step = VersionTransition {
-            id: manifest.compute_id(),
-            manifest,
-            diff: None,
-            replacement: None,
-            filter_delta: None,
-        };
-        Self { table, prefilter, base: signed, base_metadata: metadata, steps: VecDeque::from([step]), staged: None }
+        let steps = Steps::new(signed.get_unverified().clone());
+        Self { table, prefilter, base: signed, base_metadata: metadata, steps, staged: None }
     }
 
     /// Rebuilds the table and the prefilter of a snapshot file, and checks them against its manifest.
@@ -176,16 +166,15 @@ impl List {
     pub fn encode_snapshot_file(&self) -> Option<Vec<u8>> {
         self.staged.is_none().then(|| {
             let popular_sites = self.prefilter.as_ref().map(|state| state.popular_sites().encode()).unwrap_or_default();
-            let payload = &self.table.encode_snapshot();
             let (metadata_digests, metadata) = (self.base_metadata.digests, &self.base_metadata.contents.encode());
             VersionFile {
                 signed: self.base.clone(),
                 popular_sites: &popular_sites,
-                payload,
+                payload: &[],
                 metadata_digests,
                 metadata,
             }
-            .encode(FileKind::Snapshot)
+            .encode_with_payload(FileKind::Snapshot, self.table.encode_snapshot())
         })
     }
 
@@ -273,38 +262,14 @@ impl List {
         let Some(StagedChange { table, filter_delta, signed: Some(signed), metadata, .. }) = self.staged.take() else {
             return;
         };
-        let (diff, replacement) = if table.diff().is_some() { (table.into_diff(), None) } else { (None, Some(table)) };
-        let manifest = signed.get_unverified().clone();
-        self.steps.push_back(VersionTransition {
-            id: manifest.compute_id(),
-            manifest,
-            diff,
-            replacement,
-            filter_delta,
-        });
+        self.steps.push_version(signed.get_unverified().clone(), table, filter_delta);
         (self.base, self.base_metadata) = (signed, metadata);
-        if self.steps.len() as u64 > RECENT_VERSION_COUNT {
-            self.steps.pop_front();
-        }
-        self.trim_steps();
     }
 
-    /// Frees the differences that lead to versions which no worker needs, or which take too much memory.
-    ///
-    /// Clients use every live version, so a worker that restarts must be able to obtain each.
-    fn trim_steps(&mut self) {
-        // Diffs are kept up to half the size of the table, beyond which a whole slice is about as cheap.
-        let max_size = self.table.geometry().row_count() as usize * SUBTABLE_COUNT * ROW_SIZE / 2;
-        let (mut size, mut replacement_count) = (0, 0);
-        for (parent_age, step) in (1..).zip(self.steps.iter_mut().rev()) {
-            size += step.diff.as_ref().map_or(0, TableDiff::get_row_size);
-            replacement_count += usize::from(step.diff.is_none());
-            // A pool's worker has room for one replaced table.
-            let is_parent_live =
-                parent_age < if replacement_count <= 1 { MAX_LIVE_VERSIONS } else { MIN_LIVE_VERSIONS };
-            step.diff.take_if(|_| !is_parent_live && (size > max_size || replacement_count > 0));
-            step.replacement.take_if(|_| !is_parent_live);
-        }
+    /// Frees the differences of the saved versions that `retention` does not need.
+    pub fn trim_steps(&mut self, retention: StepRetention) {
+        let replaced = self.staged.as_ref().and_then(|staged| staged.table.previous_table());
+        self.steps.trim_differences(retention, replaced.unwrap_or(&self.table).geometry());
     }
 
     /// Returns the manifest of the staged version, once it is signed.
@@ -391,7 +356,7 @@ impl List {
     }
 
     pub fn get_base_id(&self) -> VersionId {
-        self.steps.back().expect("steps is never empty").id
+        self.steps.get_last_id()
     }
 
     fn get_staged_id(&self) -> Option<VersionId> {
@@ -401,38 +366,29 @@ impl List {
     /// Returns the manifest of a recent saved version or of the staged one.
     pub fn get_manifest(&self, version: VersionId) -> Option<&Manifest> {
         let staged = self.staged.as_ref().and_then(|staged| staged.signed.as_ref()).map(Delegated::get_unverified);
-        let saved = self.get_step(version.number).map(|step| &step.manifest);
+        let saved = self.steps.find_step(version.number).map(|step| &step.manifest);
         saved.or(staged).filter(|manifest| manifest.compute_id() == version)
-    }
-
-    fn get_step(&self, number: u64) -> Option<&VersionTransition> {
-        self.steps.iter().find(|step| step.id.number == number)
     }
 
     /// Returns the encoded prefilter delta that leads to the saved version `number`.
     pub fn get_filter_delta(&self, number: u64) -> Option<&[u8]> {
-        self.get_step(number)?.filter_delta.as_deref()
+        self.steps.find_step(number)?.filter_delta.as_deref()
     }
 
-    fn get_diff(&self, number: u64) -> Option<&TableDiff> {
-        match &self.staged {
-            Some(staged) if number > self.get_base_id().number => staged.table.diff(),
-            _ => self.get_step(number)?.diff.as_ref(),
-        }
+    /// Returns the diff, or else the replaced table, of each saved or staged version after `number`.
+    fn iter_differences(&self, number: u64) -> impl Iterator<Item = (u64, Option<&TableDiff>, Option<&Table>)> {
+        let staged = self.staged.iter().zip(self.get_staged_id());
+        let staged = staged.map(|(staged, id)| (id.number, staged.table.diff(), staged.table.previous_table()));
+        self.steps.iter_differences(number).chain(staged)
     }
 
     /// Returns the diffs whose XOR is the difference between the saved version `base` and `target`.
     pub fn get_diffs(&self, base: VersionId, target: VersionId) -> Option<Vec<&TableDiff>> {
-        if !self.is_step(base) || !(self.is_step(target) || self.get_staged_id() == Some(target)) {
+        if !self.steps.contains(base) || !(self.steps.contains(target) || self.get_staged_id() == Some(target)) {
             return None;
         }
-        let numbers = base.number.min(target.number) + 1..=base.number.max(target.number);
-        let versions = self.steps.iter().map(|step| step.id).chain(self.get_staged_id());
-        versions.filter(|id| numbers.contains(&id.number)).map(|id| self.get_diff(id.number)).collect()
-    }
-
-    fn is_step(&self, version: VersionId) -> bool {
-        self.get_step(version.number).is_some_and(|step| step.id == version)
+        let (first, last) = (base.number.min(target.number), base.number.max(target.number));
+        self.iter_differences(first).take_while(|&(number, ..)| number <= last).map(|(_, diff, _)| diff).collect()
     }
 
     /// Returns a table, and the diffs whose XOR turns it into the table of `target`.
@@ -440,35 +396,31 @@ impl List {
         if self.get_staged_id() == Some(target) {
             return Some((&self.table, Vec::new()));
         }
-        let target_index = self.steps.iter().position(|step| step.id == target)?;
-        let later_steps =
-            self.steps.range(target_index + 1..).map(|step| (step.diff.as_ref(), step.replacement.as_ref()));
-        let staged = self.staged.iter().map(|staged| (staged.table.diff(), Some(&staged.table)));
         let mut diffs = Vec::new();
-        for (diff, applied) in later_steps.chain(staged) {
+        for (_, diff, replaced) in self.steps.contains(target).then(|| self.iter_differences(target.number))? {
             match diff {
                 Some(diff) => diffs.push(diff),
-                None => return Some((applied?.previous_table()?, diffs)),
+                None => return Some((replaced?, diffs)),
             }
         }
         Some((&self.table, diffs))
     }
 
     pub fn summarize(&self) -> ListSummary {
-        let find_floor = |is_floor: fn(&&VersionTransition) -> bool| {
-            self.steps.iter().rfind(is_floor).unwrap_or(&self.steps[0]).id.number
-        };
-        let slice_floor = find_floor(|step| step.diff.is_none() && step.replacement.is_none());
-        let staged_row_count = self.staged.as_ref().and_then(|staged| Some(staged.table.diff()?.rows.len()));
-        let is_table_replaced = self.staged.is_some() && staged_row_count.is_none();
-        let patch_floor =
-            if is_table_replaced { self.get_base_id().number + 1 } else { find_floor(|step| step.diff.is_none()) };
+        let staged = self.staged.iter().zip(self.get_staged_id());
+        let staged = staged.map(|(staged, id)| StepSummary::new(id, staged.table.diff()));
         // Records are placed by a hash, so the first rows are a uniform sample.
         let rows = &self.table.get_rows(0).as_chunks().0[..DENSITY_SAMPLE_ROW_COUNT];
         let stripe = Stripe::new(self.table.stripe_count(), 0);
         let mut sample = vec![0; rows.len() * stripe.row_size()];
         rows.iter().zip(sample.chunks_mut(stripe.row_size())).for_each(|(row, output)| stripe.write_row(row, output));
         let density = sample.iter().filter(|&&byte| byte != 0).count() as f64 / sample.len() as f64;
-        ListSummary { patch_floor, slice_floor, staged_row_count, density, layout: Some(get_layout(&self.table)) }
+        ListSummary {
+            steps: self.steps.iter_summaries().chain(staged).collect(),
+            slice_floor: self.steps.get_slice_floor(),
+            step_bytes: self.steps.get_memory_size(),
+            density,
+            layout: Some(get_layout(&self.table)),
+        }
     }
 }

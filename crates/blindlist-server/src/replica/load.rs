@@ -2,12 +2,13 @@
 
 use std::collections::BTreeMap;
 
-use blindlist_protocol::{Delegated, Manifest, SavedVersion, Trust, VersionId};
+use blindlist_protocol::{Delegated, MAX_LIVE_VERSIONS, Manifest, SavedVersion, Trust, VersionId};
 use blindlist_runtime::Disk;
 
 use super::files::{FileKind, FileName, HistoryError, VersionFile, check_field, decode_certificate_file};
 use super::history::History;
 use super::list::List;
+use super::steps::StepRetention;
 
 /// Reads a data directory without modifying it, and leaves out the files that prove unusable.
 pub(crate) struct Loader<'a> {
@@ -57,11 +58,17 @@ impl<'a> Loader<'a> {
             let base = self.history.iter_ancestors(target).nth(diff_count as usize);
             let first = base.and_then(|base| coverage.find_snapshot(base.id.number)).unwrap_or(oldest);
             let versions: Vec<_> = self.history.iter_entries(first..=target).map(|entry| entry.id).collect();
+            // Until a store hears its cells, any live version may be in use.
+            let oldest_live = versions.iter().rev().take(MAX_LIVE_VERSIONS.min(diff_count as usize)).next_back();
+            let retention = oldest_live.map_or(StepRetention::NONE, |id| StepRetention::from_number(id.number));
             let mut list = None;
             let is_complete = versions.into_iter().all(|version| {
                 let kind = if version.number == first { FileKind::Snapshot } else { FileKind::Delta };
                 let is_staged = self.stage_version(&mut list, version, kind).is_some();
-                list.iter_mut().for_each(List::commit_staged);
+                if let Some(list) = &mut list {
+                    list.commit_staged();
+                    list.trim_steps(retention);
+                }
                 is_staged
             });
             if is_complete {

@@ -23,6 +23,7 @@ pub(crate) mod seed;
 mod staleness;
 pub(crate) mod startup;
 mod status;
+pub(crate) mod steps;
 mod transfer;
 
 use std::mem::replace;
@@ -33,7 +34,7 @@ use std::time::Duration;
 use blindlist_agreement::{StoredVersions, View};
 use blindlist_protocol::messages::Message;
 use blindlist_protocol::messages::replication::{
-    Ballot, CreationAges, HistoryObject, Rejection, ReplicaReport, ReplicaSummary,
+    Ballot, CreationAges, HistoryObject, Offer, OfferResponse, Rejection, ReplicaReport, ReplicaSummary,
 };
 use blindlist_protocol::{
     CertifiedManifest, ConfigError, Delegated, HistoryScope, LayoutLimits, Manifest, NodeConfig, NodeId, NodeSecret,
@@ -62,6 +63,7 @@ pub use self::seed::{SEED_FILE_NAME, list_version_files, verify_seed_file};
 pub use self::staleness::Staleness;
 use self::startup::Loaded;
 pub use self::status::{PeerStatus, ReplicaStatus};
+use self::steps::StepRetention;
 use self::transfer::{ReadFailure, Transfer, VerifiedObject, build_object};
 use crate::Resources;
 use crate::keys::NodeKeys;
@@ -101,6 +103,10 @@ pub(crate) struct Replica {
     conflict: Option<HistoryConflict>,
     /// When the node last heard both operators and held their newest version.
     current_time: Option<Time>,
+    /// What a publisher sends in each tick.
+    pub offer: Offer,
+    /// What a store sends in each tick.
+    pub offer_response: OfferResponse,
     wake_time: Time,
 }
 
@@ -132,6 +138,8 @@ impl Replica {
             local_conflict: None,
             conflict: None,
             current_time: None,
+            offer: Offer::default(),
+            offer_response: OfferResponse::default(),
             wake_time: now.time,
             peers,
             keys,
@@ -265,6 +273,11 @@ impl Replica {
 
     pub fn summary(&self) -> &ListSummary {
         &self.pipeline.summary
+    }
+
+    /// Sets the versions whose differences stay in memory.
+    pub fn set_step_retention(&mut self, retention: StepRetention) {
+        self.pipeline.retention = Some(retention);
     }
 
     pub fn max_version_age(&self) -> Duration {
@@ -406,6 +419,10 @@ impl Replica {
             self.reported_staged = report.staged.as_ref().and_then(|ballot| ballot.get_unverified().version);
         }
         self.peers.send_tick(now, output, report.as_ref(), |peer_index, peer, lane, writer| {
+            match self.config.node.role {
+                Role::Publisher => self.offer.write_frame(writer),
+                _ => self.offer_response.write_frame(writer),
+            };
             match rejected {
                 Some(version) => Rejection { version }.write_frame(writer),
                 None => summary.write_frame(writer),
@@ -478,9 +495,11 @@ impl Replica {
         }
     }
 
-    /// Works towards the saved versions that peers hold, and then towards staging `proposed`.
-    pub fn fetch_next_version(&mut self, now: Now, proposed: Option<VersionId>) {
-        let saved = self.pipeline.saved;
+    /// Works towards the saved versions that peers hold, and then towards staging `offer` or else `proposed`.
+    ///
+    /// `offer` has the leader's peer index. That leader may supersede any proposal, whose data may be unobtainable.
+    pub fn fetch_next_version(&mut self, now: Now, proposed: Option<VersionId>, offer: Option<(usize, VersionId)>) {
+        let (saved, proposed) = (self.pipeline.saved, offer.map(|(_, version)| version).or(proposed));
         // Only a peer's claim makes the first number of a history the successor, so it must not delay certified versions.
         let is_current = self.history().get_newest_number() <= saved;
         let proposed = proposed.filter(|version| version.number == saved + 1 || is_current && version.number > saved);
@@ -493,6 +512,7 @@ impl Replica {
             saved,
             staged: self.pipeline.get_staged_id(),
             next,
+            offer,
             needs_backfill: self.needs_backfill(),
             sources: self.peers.iter_responsive(now).collect(),
             required_certificates: self.list_required_certificates(now),

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::fmt::Display;
 use std::sync::Arc;
 
-use blindlist_protocol::{Delegated, Manifest, Trust, VersionId};
+use blindlist_protocol::{Delegated, MAX_LIVE_VERSIONS, Manifest, Trust, VersionId};
 use blindlist_runtime::{ExitReason, Task, Time};
 use blindlist_table::RECORD_SIZE;
 
@@ -14,6 +14,7 @@ use super::jobs::Jobs;
 use super::list::{List, ListSummary, SharedList};
 use super::scrub::MemoryScrub;
 use super::startup::reload_list;
+use super::steps::StepRetention;
 use super::transfer::VerifiedFile;
 
 /// Every node takes a snapshot at the multiples of this version number, so that they hold the same ones.
@@ -76,7 +77,11 @@ pub(crate) struct Pipeline {
     /// Downloaded files that wait for their turn.
     pending_files: BTreeMap<VersionId, VerifiedFile>,
     state: PipelineState,
+    /// Commits the saved version, or only trims the list's steps.
     commit: Option<Task<ListSummary>>,
+    /// What the list's steps are kept for, or `None` while a store has not heard its cells.
+    pub retention: Option<StepRetention>,
+    applied_retention: Option<StepRetention>,
     snapshot: Option<SnapshotJob>,
 }
 
@@ -98,6 +103,8 @@ impl Pipeline {
             pending_files: BTreeMap::new(),
             state: PipelineState::Idle,
             commit: None,
+            retention: None,
+            applied_retention: None,
             snapshot: None,
         }
     }
@@ -180,7 +187,7 @@ impl Pipeline {
     pub fn handle_lost_file(&mut self, jobs: &Jobs, file: FileName) {
         let is_idle = self.is_idle();
         let Some(staged) = self.staged.take_if(|staged| is_idle && staged.file == file) else { return };
-        let (list, summary) = (self.list.clone(), self.summary);
+        let (list, summary) = (self.list.clone(), self.summary.clone());
         self.state = PipelineState::Applying(jobs.spawn_compute(move || {
             (Ok(list.lock_list().as_ref().map(|list| Staging { staged, bytes: list.encode_newest_file() })), summary)
         }));
@@ -197,6 +204,9 @@ impl Pipeline {
         }
         match &mut self.state {
             PipelineState::Idle if self.needs_reload => self.start_reload(jobs),
+            PipelineState::Idle if self.commit.is_none() && self.applied_retention != self.retention => {
+                self.start_commit(jobs, false);
+            }
             PipelineState::Idle => {}
             PipelineState::Applying(task) => {
                 let Some((staging, summary)) = task.take_result() else { return };
@@ -216,7 +226,7 @@ impl Pipeline {
                 Some(Err(reason)) => self.exit_reason = Some(reason),
                 Some(Ok((summary, is_staged))) => {
                     (self.summary, self.commit, self.state) = (summary, None, PipelineState::Idle);
-                    self.scrub = MemoryScrub::default();
+                    (self.scrub, self.applied_retention) = Default::default();
                     let withdrawn = self.staged.take_if(|_| !is_staged);
                     self.has_withdrawn_staged = withdrawn.is_some();
                     if let Some(staged) = withdrawn.filter(|staged| self.disputed == Some(staged.id)) {
@@ -246,11 +256,22 @@ impl Pipeline {
         tracing::info!(version = staged.id.number, "saved");
         archive.history.set_file_size(staged.file, Some(staged.file_size));
         (self.saved, self.state) = (staged.id.number, PipelineState::Idle);
-        let list = self.list.clone();
+        self.start_commit(jobs, true);
+    }
+
+    /// Trims the list's steps, after adding the staged version to them if that `is_saved`.
+    fn start_commit(&mut self, jobs: &Jobs, is_saved: bool) {
+        let oldest_live = self.summary.steps.iter().rev().take(MAX_LIVE_VERSIONS).next_back();
+        let default_retention = StepRetention::from_number(oldest_live.map_or(0, |step| step.id.number));
+        let (list, retention) = (self.list.clone(), self.retention.unwrap_or(default_retention));
+        self.applied_retention = self.retention;
         self.commit = Some(jobs.spawn_compute(move || {
-            let mut list = list.lock_list();
-            list.iter_mut().for_each(List::commit_staged);
-            list.as_ref().map(List::summarize).unwrap_or_default()
+            let Some(list) = &mut *list.lock_list() else { return ListSummary::default() };
+            if is_saved {
+                list.commit_staged();
+            }
+            list.trim_steps(retention);
+            list.summarize()
         }));
     }
 

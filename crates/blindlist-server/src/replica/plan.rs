@@ -1,7 +1,7 @@
 //! Chooses the objects that a store or publisher downloads next.
 //!
 //! Peers' claims only select sources and certificates to ask for. A delta or snapshot is requested only for a
-//! certificate or a signed proposal, so a false claim cannot delay a version that other peers supply.
+//! certificate, a signed proposal or the leader's offer, so a false claim cannot delay a version that other peers supply.
 
 use blindlist_protocol::VersionId;
 use blindlist_protocol::messages::replication::{HistoryObject, ReplicaReport};
@@ -22,6 +22,8 @@ pub(crate) struct DownloadPlanner<'a> {
     pub staged: Option<VersionId>,
     /// The successor of `saved`, certified or proposed.
     pub next: Option<VersionId>,
+    /// The index of the leader, and the version that it offers.
+    pub offer: Option<(usize, VersionId)>,
     /// Whether the node lacks versions that are still within their retention.
     pub needs_backfill: bool,
     pub sources: Vec<Source<'a>>,
@@ -52,7 +54,9 @@ fn has_object(report: &ReplicaReport, name: HistoryObject) -> bool {
 impl DownloadPlanner<'_> {
     /// Returns the peers that claim to have the object `name`, as a bit for each peer index.
     pub fn find_sources(&self, name: HistoryObject) -> u32 {
-        self.sources.iter().filter(|(_, report, _)| has_object(report, name)).map(|(index, ..)| 1 << index).sum()
+        let offer = self.offer.map(|(index, last)| (index, HistoryObject::Deltas { first: last.number, last }));
+        let is_source = |&&(index, report, _): &&Source<'_>| has_object(report, name) || offer == Some((index, name));
+        self.sources.iter().filter(is_source).map(|(index, ..)| 1 << index).sum()
     }
 
     /// Returns the reports that satisfy `condition`: those of this operator, or those of all peers if it has none.

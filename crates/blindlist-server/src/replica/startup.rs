@@ -6,11 +6,12 @@ use blindlist_runtime::{Disk, ExitReason, Now};
 
 use super::files::{FileKind, FileName, HistoryError, Staged};
 use super::history::History;
-use super::list::{List, ListSummary, RECENT_VERSION_COUNT};
+use super::list::{List, ListSummary};
 use super::load::Loader;
 use super::peers::get_proposal;
 use super::save_times::SaveTimes;
 use super::seed::{SEED_FILE_NAME, SeedProof, unpack_seed_file};
+use super::steps::RECENT_VERSION_COUNT;
 use super::transfer::ReadFailure;
 
 /// What the data directory holds.

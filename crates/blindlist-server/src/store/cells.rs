@@ -11,15 +11,17 @@ use blindlist_link::{
     compute_link_offset,
 };
 use blindlist_protocol::messages::control::{
-    ControlShapes, FreshnessGrant, FreshnessRequest, GroupCounts, HighestVersion, SliceAssignment, VersionUse,
-    VersionValidity, WorkerStatus,
+    ControlShapes, FreshnessGrant, FreshnessRequest, GroupCounts, HighestVersion, PatchDetails, VersionUse,
+    WorkerStatus,
 };
 use blindlist_protocol::messages::{Message, ObjectName};
 use blindlist_protocol::{
-    ConfigError, NodeConfig, NodeId, NodeSecret, Operator, OperatorSettings, Role, Topology, Trust, VersionId, decode,
+    ConfigError, NodeConfig, NodeId, NodeSecret, Operator, OperatorSettings, Role, Topology, Trust, VersionId,
+    VersionKey, WorkerAssignment, decode,
 };
 use blindlist_runtime::{Now, Random, Time, Transmit};
 
+use super::announcement::{Announcement, WorkerProgress};
 use crate::keys::NodeKeys;
 
 /// The control ticks of silence after which a worker or frontend counts as unresponsive.
@@ -32,23 +34,19 @@ struct Member {
     set_id: (usize, usize),
     tick: u64,
     lane: LaneSender,
-    status: WorkerStatus,
+    progress: WorkerProgress,
     request: Option<FreshnessRequest>,
     oldest_used_number: Option<u64>,
     /// The last [`HighestVersion`] of the member, once it has sent one.
     known_version: Option<VersionId>,
 }
 
-/// What a store that has caught up tells the members of its cells.
-pub(super) struct Announcement {
-    pub assignment: SliceAssignment,
-    pub validities: Vec<VersionValidity>,
-}
-
 pub(super) struct Cells {
     operator: Operator,
+    start_time: Time,
     pub settings: OperatorSettings,
-    shapes: ControlShapes,
+    /// By cell index.
+    assignments: BTreeMap<usize, WorkerAssignment>,
     links: PeerLinks,
     /// The tick from which the offsets of `timers` count.
     schedule: Schedule,
@@ -74,8 +72,9 @@ impl Cells {
         let (identity, prologue) = (secret.create_identity(), trust.get_prologue());
         let mut cells = Self {
             operator: config.get_operator()?,
+            start_time: now.time,
             settings: topology.settings.clone(),
-            shapes: ControlShapes::new(&topology.settings)?,
+            assignments: BTreeMap::new(),
             links: PeerLinks::new(config.node.into(), identity, prologue, trust, random, 0, Vec::new()),
             timers: LinkTimers::new(schedule.get_interval()),
             schedule,
@@ -84,7 +83,7 @@ impl Cells {
             oldest_used_number: None,
             groups: GroupCounts::default(),
         };
-        cells.set_topology(topology, now.time);
+        cells.set_topology(topology, now.time)?;
         Ok(cells)
     }
 
@@ -93,11 +92,15 @@ impl Cells {
     }
 
     /// Adds and removes links to match `topology`. The remaining links keep their sessions.
-    pub fn set_topology(&mut self, topology: &Topology, now: Time) {
+    pub fn set_topology(&mut self, topology: &Topology, now: Time) -> Result<(), ConfigError> {
+        let shapes = ControlShapes::new(&topology.settings)?;
+        self.settings = topology.settings.clone();
+        self.assignments =
+            topology.cells.iter().map(|cell| (cell.index, topology.get_cell_settings(cell).get_assignment())).collect();
         let mut addresses: BTreeMap<NodeId, (SocketAddr, (usize, usize))> = BTreeMap::new();
         let get_node = |role, index| NodeId::new(self.operator, role, index);
         for cell in &topology.cells {
-            let set_size = topology.get_cell_settings(cell).get_assignment().get_set_size();
+            let set_size = self.assignments[&cell.index].get_set_size();
             for (position, (index, address)) in cell.iter_workers().enumerate() {
                 addresses.insert(get_node(Role::Worker, index), (address, (cell.index, position / set_size)));
             }
@@ -114,8 +117,7 @@ impl Cells {
         });
         self.timers.retain_links(|node| addresses.contains_key(node));
         for (node, (address, set_id)) in addresses {
-            let shape =
-                if node.role == Role::Worker { self.shapes.store_to_worker } else { self.shapes.store_to_frontend };
+            let shape = if node.role == Role::Worker { shapes.store_to_worker } else { shapes.store_to_frontend };
             let config = PeerConfig { id: node.into(), address, shape, interval: self.schedule.get_interval() };
             let member = self.members.entry(node).or_insert_with(|| {
                 let offset = compute_link_offset(node.index as usize, config.interval);
@@ -125,15 +127,17 @@ impl Cells {
                     set_id,
                     tick: 0,
                     lane: LaneSender::new(),
-                    status: WorkerStatus::default(),
+                    progress: WorkerProgress::default(),
                     request: None,
                     oldest_used_number: None,
                     known_version: None,
                 }
             });
             member.set_id = set_id;
+            self.links.set_shape(member.link_index, shape);
         }
         self.nodes_by_link = self.members.iter().map(|(&node, member)| (member.link_index, node)).collect();
+        Ok(())
     }
 
     pub fn get_next_deadline(&self) -> Time {
@@ -148,7 +152,7 @@ impl Cells {
         for (kind, body) in frames {
             match kind {
                 FRAME_LANE_REQUEST => member.lane.handle_request(body),
-                WorkerStatus::KIND => member.status = WorkerStatus::decode_frame(body).unwrap_or_default(),
+                WorkerStatus::KIND => member.progress.held = WorkerStatus::decode_frame(body).unwrap_or_default().held,
                 VersionUse::KIND => {
                     member.oldest_used_number =
                         VersionUse::decode_frame(body).ok().and_then(|frame| frame.oldest_number);
@@ -171,14 +175,14 @@ impl Cells {
     }
 
     /// Sends the ticks that are due. `resolve` gets a member, its link's index and the object that it requests.
-    pub fn send_due_tick(
+    pub fn send_due_tick<'a>(
         &mut self,
         now: Now,
         output: &mut dyn Transmit,
         keys: &NodeKeys,
-        create_announcement: impl FnOnce(Option<u64>) -> Option<Announcement>,
+        create_announcement: impl FnOnce(&Self) -> Option<Announcement<'a>>,
         mut resolve: impl FnMut(NodeId, usize, ObjectName) -> Option<Object>,
-    ) {
+    ) -> Option<Announcement<'a>> {
         if self.schedule.poll_tick(now.time).is_some() {
             let frontends = self.iter_responsive(Role::Frontend, now);
             self.oldest_used_number = frontends.filter_map(|(_, member)| member.oldest_used_number).min();
@@ -187,32 +191,63 @@ impl Cells {
             self.groups = GroupCounts::count_groups(keys.trust().link_profile(), frontends);
         }
         if now.time < self.timers.get_next_deadline() {
-            return;
+            return None;
         }
-        let announcement = create_announcement(self.oldest_used_number);
+        let announcement = create_announcement(self);
         while let Some(node) = self.timers.poll_link(now.time) {
             let member = self.members.get_mut(&node).expect("only members have timers");
             member.tick += 1;
             self.links.send_tick(now, member.link_index, output, |writer| {
-                let Some(Announcement { assignment, validities }) = &announcement else {
-                    return keys.write_fragment(writer, member.tick);
-                };
+                let Some(announcement) = &announcement else { return keys.write_fragment(writer, member.tick) };
                 match (node.role, member.request) {
-                    (Role::Worker, _) => assignment.write_frame(writer),
+                    (Role::Worker, _) => {
+                        let (assignment, details) = announcement.create_assignment(&member.progress);
+                        assignment.write_frame(writer)
+                            && details != PatchDetails::default()
+                            && details.write_frame(writer)
+                    }
                     (_, Some(request)) => {
-                        FreshnessGrant { request, validities: validities.clone(), groups: self.groups }
+                        FreshnessGrant { request, validities: announcement.validities.clone(), groups: self.groups }
                             .write_frame(writer)
                     }
                     (_, None) => false,
                 };
                 keys.write_fragment(writer, member.tick);
-                member.lane.write_chunks(writer, |name| resolve(node, member.link_index, decode(name).ok()?));
+                member.lane.write_chunks(writer, |name| {
+                    let name = decode(name).ok()?;
+                    if let ObjectName::Slice { version, .. } = name {
+                        member.progress.download = Some(version);
+                    }
+                    resolve(node, member.link_index, name)
+                });
             });
         }
+        announcement
+    }
+
+    /// Returns the oldest valid version that the clients of a responsive frontend use.
+    pub fn get_oldest_used_number(&self) -> Option<u64> {
+        self.oldest_used_number
+    }
+
+    pub fn iter_worker_progress(&self, now: Now) -> impl Iterator<Item = &WorkerProgress> {
+        self.iter_responsive(Role::Worker, now).map(|(_, member)| &member.progress)
     }
 
     pub fn get_silence_timeout(&self) -> Duration {
         self.schedule.get_interval() * SILENCE_TICKS
+    }
+
+    /// Returns whether the store has run long enough to have heard every member that runs.
+    pub fn has_heard_members(&self, now: Now) -> bool {
+        now.time - self.start_time > self.get_silence_timeout()
+    }
+
+    /// Returns whether no worker has run since the store's start.
+    pub fn lacks_workers(&self, now: Now) -> bool {
+        let mut workers = self.members.iter().filter(|(node, _)| node.role == Role::Worker);
+        self.has_heard_members(now)
+            && workers.all(|(_, member)| self.links.get_incarnation(member.link_index).is_none())
     }
 
     fn is_responsive(&self, member: &Member, now: Now) -> bool {
@@ -232,20 +267,24 @@ impl Cells {
         self.iter_responsive(role, now).count()
     }
 
-    /// Returns whether every set of workers that can serve the version `parent` can serve `staged` too.
-    pub fn can_serve_successor(&self, parent: VersionId, staged: VersionId, now: Now) -> bool {
-        let assignment = self.settings.get_assignment();
-        let mut holder_counts: BTreeMap<_, [usize; 2]> = BTreeMap::new();
-        for (_, member) in self.iter_responsive(Role::Worker, now) {
-            let counts = holder_counts.entry(member.set_id).or_default();
-            for (count, version) in counts.iter_mut().zip([parent, staged]) {
-                *count += usize::from(member.status.held.contains(&version.get_key()));
+    /// Returns the number of the newest of `versions`, which ascend, up to which every set of workers has advanced.
+    ///
+    /// A set that can serve none of them does not count, and neither does a worker that holds none.
+    pub fn find_served_number(&self, versions: impl Iterator<Item = VersionId>, now: Now) -> Option<u64> {
+        let versions = Vec::from_iter(versions);
+        let mut sets = BTreeMap::<_, Vec<&[VersionKey]>>::new();
+        for (_, Member { set_id, progress, .. }) in self.iter_responsive(Role::Worker, now) {
+            if versions.iter().any(|version| progress.held.contains(&version.get_key())) {
+                sets.entry(*set_id).or_default().push(&progress.held);
             }
         }
-        holder_counts.values().all(|&[parent_count, staged_count]| {
-            !assignment.can_serve_version(parent_count, parent_count)
-                || assignment.can_serve_version(staged_count, parent_count)
-        })
+        let find_newest = |((cell_index, _), workers): ((usize, usize), Vec<&[VersionKey]>)| {
+            versions.iter().rfind(|version| {
+                let holder_count = workers.iter().filter(|held| held.contains(&version.get_key())).count();
+                self.assignments[&cell_index].can_serve_all_clients(holder_count, workers.len())
+            })
+        };
+        sets.into_iter().filter_map(find_newest).map(|version| version.number).min()
     }
 
     pub fn list_traffic(&self) -> Vec<PeerTraffic> {

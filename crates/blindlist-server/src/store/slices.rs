@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use blindlist_link::Object;
 use blindlist_protocol::messages::ObjectName;
-use blindlist_protocol::{NodeId, OperatorSettings, Role, Trust, WorkerAssignment, encode};
+use blindlist_protocol::{NodeId, OperatorSettings, Role, STORE_QUORUM, Trust, WorkerAssignment, encode};
 use blindlist_runtime::Time;
 use blindlist_scan::{SliceSpec, encode_slice, encode_slice_patch, patch_encoded_slice};
 use blindlist_table::{NODE_SIZE, ROW_SIZE};
@@ -19,6 +19,8 @@ use crate::{SliceObject, list_slice_specs};
 const MAX_CONCURRENT_PATCH_BUILDS: usize = 16;
 /// The control ticks in which an object is requested, built and loaded, beyond its transfer.
 const OBJECT_DELAY_TICKS: usize = 4;
+/// The control ticks that one lane needs for a large patch, beside which the delay of a further object is small.
+const LARGE_PATCH_TICKS: usize = 10 * OBJECT_DELAY_TICKS;
 /// What Merkle nodes and compressed padding add to a table's records, as a share of its size.
 const COMPRESSION_OVERHEAD: f64 = 0.05;
 
@@ -86,34 +88,62 @@ impl SliceServer {
     pub fn get_total_size(&self) -> u64 {
         self.slices.get_total_size() + self.patches.get_total_size()
     }
+}
 
-    /// Returns about how long one lane takes for the staged version of `summary`.
-    pub fn estimate_transfer_time(&self, summary: &ListSummary) -> Duration {
-        let settings = &self.settings;
-        let Some(specs) = summary.layout.and_then(|layout| list_slice_specs(layout, settings, 0).ok()) else {
-            return Duration::ZERO;
-        };
-        let table_size = specs.iter().map(SliceSpec::encoded_size).sum();
-        let codings = specs.chunks(self.assignment.get_slice_indices(0).len()).map(|specs| specs[0].coding());
-        let stripe_count = codings.len();
-        let size = match (summary.staged_row_count, self.assignment.is_pool()) {
-            // A change affects one cell of a row in each stripe.
-            (Some(row_count), true) => {
-                row_count * codings.map(|coding| coding.stripe().cell_size() + ROW_CHANGE_OVERHEAD).sum::<usize>()
-            }
-            (None, true) => {
-                // Only the nodes of one tree are within the overhead.
-                let node_share = (stripe_count - 1) as f64 * NODE_SIZE as f64 / ROW_SIZE as f64;
-                (table_size as f64 * (summary.density + COMPRESSION_OVERHEAD + node_share)) as usize
-            }
-            // Parity does not compress. Indices and Merkle nodes can double the size of its patch.
-            (Some(row_count), false) => 2 * row_count * codings.map(|coding| coding.get_width(0)).sum::<usize>(),
-            (None, false) => table_size,
-        };
-        let object_count = if summary.staged_row_count.is_none() { specs.len() } else { 1 };
-        settings.control_interval()
-            * (size.div_ceil(settings.worker_lane_bytes) + object_count * OBJECT_DELAY_TICKS) as u32
-    }
+/// Returns about how many bytes a worker downloads for `row_count` changed rows or else a table, and in how many objects.
+fn estimate_download(settings: &OperatorSettings, summary: &ListSummary, row_count: Option<usize>) -> (usize, usize) {
+    let Some(specs) = summary.layout.and_then(|layout| list_slice_specs(layout, settings, 0).ok()) else {
+        return (0, 0);
+    };
+    let (assignment, table_size) = (settings.get_assignment(), specs.iter().map(SliceSpec::encoded_size).sum());
+    let codings = specs.chunks(assignment.get_slice_indices(0).len()).map(|specs| specs[0].coding());
+    let stripe_count = codings.len();
+    let size = match (row_count, assignment.is_pool()) {
+        // A change affects one cell of a row in each stripe.
+        (Some(row_count), true) => {
+            row_count * codings.map(|coding| coding.stripe().cell_size() + ROW_CHANGE_OVERHEAD).sum::<usize>()
+        }
+        (None, true) => {
+            // Only the nodes of one tree are within the overhead.
+            let node_share = (stripe_count - 1) as f64 * NODE_SIZE as f64 / ROW_SIZE as f64;
+            (table_size as f64 * (summary.density + COMPRESSION_OVERHEAD + node_share)) as usize
+        }
+        // Parity does not compress. Indices and Merkle nodes can double the size of its patch.
+        (Some(row_count), false) => 2 * row_count * codings.map(|coding| coding.get_width(0)).sum::<usize>(),
+        (None, false) => table_size,
+    };
+    (size, if row_count.is_none() { specs.len() } else { 1 })
+}
+
+/// Returns about how long one lane takes to bring a worker from the version `base_number` to `target_number`.
+pub(super) fn estimate_transfer_time(
+    settings: &OperatorSettings,
+    summary: &ListSummary,
+    base_number: u64,
+    target_number: u64,
+) -> Duration {
+    let steps = || summary.get_steps_until(target_number).iter().filter(|step| step.id.number > base_number);
+    let tables = steps().filter(|step| step.row_count.is_none()).map(|_| None);
+    let patch = steps().filter_map(|step| step.row_count).reduce(usize::saturating_add).map(Some);
+    let count_ticks = |row_count| {
+        let (size, object_count) = estimate_download(settings, summary, row_count);
+        size.div_ceil(settings.worker_lane_bytes) + object_count * OBJECT_DELAY_TICKS
+    };
+    settings.control_interval() * u32::try_from(tables.chain(patch).map(count_ticks).sum::<usize>()).unwrap_or(u32::MAX)
+}
+
+/// Returns the changed rows from which a version is worth an object of its own.
+pub(super) fn get_large_row_count(settings: &OperatorSettings, summary: &ListSummary) -> usize {
+    let (row_size, _) = estimate_download(settings, summary, Some(1));
+    LARGE_PATCH_TICKS * settings.worker_lane_bytes / row_size.max(1)
+}
+
+/// Returns the `worker_lane_bytes` with which the newest table would arrive in time, if the present value is lower.
+pub(super) fn find_required_lane_bytes(replica: &Replica, settings: &OperatorSettings) -> Option<usize> {
+    let (size, _) = estimate_download(settings, replica.summary(), None);
+    let max_time = replica.trust().get_link_profiles().get_slowest().get_max_table_transfer_time();
+    let lane_tick_count = STORE_QUORUM as f64 * max_time.div_duration_f64(settings.control_interval());
+    Some((size as f64 / lane_tick_count).ceil() as usize).filter(|&required| required > settings.worker_lane_bytes)
 }
 
 fn encode_object(

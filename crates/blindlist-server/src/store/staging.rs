@@ -1,171 +1,175 @@
-//! When a store's vote waits for its workers, so that they always hold a version that it vouches for.
+//! When a store's vote waits for its workers, so that they always hold a version that clients can use.
 //!
-//! An update that would take one of a worker's lanes over half of `freshness_ms`, such as a reseed of a full pool, goes
-//! to the workers first: a store votes once every partition or pool that can serve the parent can serve the new
-//! version. Any other update is saved at once, and lookups use an older version until the workers have it. Its vote
-//! waits only if it would leave them none of the newest three versions, or replaces the table before they can serve its
-//! parent. Each wait ends after 10 s plus three times the transfer time of one lane. In a pool, a second new table also
-//! waits until clients have had the time to follow the first.
+//! A version may take an older one from the workers only after they can serve a newer one, and clients have followed.
+//!
+//! | The staged version | Waits |
+//! |---|---|
+//! | Starts its parent's expiry | While one lane needs over half of `freshness_ms` for all that the workers lack |
+//! | Leaves them none of the newest three versions | Until they hold one |
+//! | Retires a version that clients use | Until the follow time after they could serve a newer one |
+//! | Has a new table, which evicts the one before the present | The same, and in a coded cell without the follow time |
+//!
+//! Every tick decides anew. Workers that make no progress for 10 s plus three times the transfer time of one lane are
+//! not waited for again until they do. A store that does not vouch for the parent needs the next version to vouch
+//! again, so it waits only for a long transfer of that version itself.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use blindlist_protocol::{MIN_LIVE_VERSIONS, TableLayout, VersionId};
+use blindlist_protocol::messages::replication::Readiness;
+use blindlist_protocol::{ConfigError, MAX_LIVE_VERSIONS, MIN_LIVE_VERSIONS, TableLayout, VersionId};
 use blindlist_runtime::{Now, Time};
 
 use super::cells::Cells;
-use super::slices::SliceServer;
+use super::slices::estimate_transfer_time;
 use crate::replica::Replica;
 
-/// An update is large if one lane needs more than the freshness bound divided by this to carry it to a worker.
+/// A transfer is long if one lane needs more than the freshness bound divided by this.
 ///
-/// Two stores are up whenever lookups are answered, so any other update arrives within a quarter of the bound.
-const LARGE_UPDATE_DIVISOR: u32 = 2;
-/// Workers get this long for an update, plus its transfer time multiplied by [`STAGING_TIMEOUT_FACTOR`].
+/// Two stores are up whenever lookups are answered, so any other arrives within a quarter of the bound.
+const LONG_TRANSFER_DIVISOR: u32 = 2;
+/// Workers get this long for progress, plus the transfer time multiplied by [`STAGING_TIMEOUT_FACTOR`].
 const MIN_STAGING_TIMEOUT: Duration = Duration::from_secs(10);
 const STAGING_TIMEOUT_FACTOR: u32 = 3;
+/// The grant, the request for the manifest, the manifest, and the start and the end of the frontend's timeout.
+const LISTING_TICK_COUNT: u32 = 5;
 
-struct Wait {
-    version: VersionId,
-    is_large: bool,
-    replaces_table: bool,
-    /// Whether the workers would drop a table that clients may still use.
-    is_held_back: bool,
-    /// When the wait ends, or ended.
-    deadline: Time,
-}
-
-#[derive(Clone, Copy)]
-struct Replacement {
-    parent: VersionId,
-    version: VersionId,
-}
-
-/// Returns false if the staged version resizes the table beyond what the operator's configuration allows.
+/// Fails with the reason if the staged version resizes the table beyond what the operator's configuration allows.
 ///
 /// The stripes take no part: new link profiles may arrive after the version was built, and would stop it for ever.
-fn is_within_limits(replica: &Replica) -> bool {
+fn check_limits(replica: &Replica) -> Result<(), ConfigError> {
     let get_geometry = |layout: Option<TableLayout>| layout.map(|layout| layout.geometry);
     let new_geometry =
         get_geometry(replica.summary().layout).filter(|&new| Some(new) != get_geometry(replica.get_saved_layout()));
-    new_geometry.is_none_or(|geometry| {
-        replica.get_layout_limits().check_geometry(geometry).is_ok()
-            && replica.trust().get_link_profiles().iter().all(|profile| geometry.depth() <= profile.max_depth)
-    })
+    let Some(geometry) = new_geometry else { return Ok(()) };
+    replica.get_layout_limits().check_geometry(geometry)?;
+    match replica.trust().get_link_profiles().iter().find(|profile| geometry.depth() > profile.max_depth) {
+        Some(profile) => Err(ConfigError::Invalid(format!(
+            "the table has depth {}; max_depth is {}",
+            geometry.depth(),
+            profile.max_depth
+        ))),
+        None => Ok(()),
+    }
 }
 
+/// What a store does with its staged version in one tick.
+#[derive(Clone, Debug, Default)]
+pub(super) struct StagingDecision {
+    pub version: Option<VersionId>,
+    pub readiness: Readiness,
+    /// Whether the workers should fetch the version before it is saved.
+    pub is_announced: bool,
+    /// Why the operator's configuration does not allow the version.
+    pub refusal: Option<String>,
+}
+
+#[derive(Default)]
 pub(super) struct StagingTracker {
-    start_time: Time,
-    wait: Option<Wait>,
-    /// When the workers have had their time for every version so far.
-    rollout_deadline: Time,
-    /// The last version that replaced the table, until it is saved and the workers can serve it.
-    replacement: Option<Replacement>,
-    /// Until this time, clients may use the table before that one.
-    old_table_deadline: Time,
+    pub decision: StagingDecision,
+    /// The number of the newest version that the workers can serve, if there is one.
+    served_number: Option<u64>,
+    /// For each recent version, the last time at which the workers could serve it and no newer saved one.
+    need_times: BTreeMap<u64, Time>,
+    /// The highest number that the workers have reached.
+    progress_number: u64,
+    /// When they reached it, or last lacked nothing.
+    progress_time: Time,
+    is_timed_out: bool,
 }
 
 impl StagingTracker {
-    pub fn new(now: Time) -> Self {
-        Self { start_time: now, wait: None, rollout_deadline: now, replacement: None, old_table_deadline: now }
+    /// Returns whether the workers had no version above `number` at some time within `duration` before `now`.
+    fn is_needed(&self, number: u64, duration: Duration, now: Time) -> bool {
+        self.need_times.range(..=number).any(|(_, &time)| now <= time + duration)
     }
 
-    pub fn is_waiting(&self, now: Time) -> bool {
-        self.wait.as_ref().is_some_and(|wait| now < wait.deadline || wait.is_held_back)
+    /// Returns the last saved version that has replaced the table, and the time in which clients leave the previous
+    /// table once the workers can serve that version.
+    fn find_last_replacement(replica: &Replica, cells: &Cells) -> Option<(u64, Duration)> {
+        let steps = replica.summary().get_steps_until(replica.get_saved_number());
+        let number = steps.iter().skip(1).rfind(|step| step.row_count.is_none())?.id.number;
+        let listing_time = cells.settings.get_rollout_timeout(replica.trust().link_profile())
+            + LISTING_TICK_COUNT * cells.settings.control_interval();
+        Some((number, listing_time + replica.get_table_follow_time(number)))
     }
 
-    /// Returns the staged version, if the workers should fetch it before it is saved.
-    ///
-    /// A worker may drop an older table for a new one, which is safe once both operators can serve the parent.
-    pub fn get_announced_version(&self) -> Option<VersionId> {
-        self.wait
-            .as_ref()
-            .filter(|wait| wait.is_large && !wait.is_held_back || !wait.replaces_table)
-            .map(|wait| wait.version)
+    /// Returns the lowest number of the present table, once the workers serve it and clients have had time to follow.
+    pub fn find_sole_table_number(&self, replica: &Replica, cells: &Cells, now: Time) -> Option<u64> {
+        let (number, follow_time) = Self::find_last_replacement(replica, cells)?;
+        (self.served_number >= Some(number) && !self.is_needed(number - 1, follow_time, now)).then_some(number)
     }
 
-    /// Returns whether the store may vote for `staged`.
-    ///
-    /// The first receipt starts the expiry of the parent, so a large update reaches the workers before that. Any other
-    /// waits only if it would retire the last live version that they hold, or replaces a table that they still fetch
-    /// or that clients are still leaving.
-    pub fn update_wait(
+    /// Follows the workers, and decides on `staged`. `is_vouching` is whether the store vouches for its parent.
+    pub fn update_decision(
         &mut self,
         now: Now,
         staged: Option<VersionId>,
+        is_vouching: bool,
         replica: &Replica,
         cells: &Cells,
-        slices: &SliceServer,
-    ) -> bool {
-        self.wait.take_if(|wait| Some(wait.version) != staged);
-        self.track_replacement(now, replica, cells);
-        // The transfer of a version that was held back gets its whole time.
-        self.wait.take_if(|wait| wait.is_held_back && now.time >= self.old_table_deadline);
-        let get_ancestor =
-            |age: u64| Some(replica.history().iter_ancestors(replica.get_saved_number()).nth(age as usize)?.id);
-        let (Some(staged), Some(parent)) = (staged, get_ancestor(0)) else { return true };
-        if !is_within_limits(replica) {
-            return false;
+    ) {
+        let (saved_number, summary) = (replica.get_saved_number(), replica.summary());
+        let live = Vec::from_iter(replica.iter_newest_entries(MAX_LIVE_VERSIONS).map(|entry| entry.id));
+        self.served_number = cells.find_served_number(live.iter().copied().chain(staged), now);
+        if let Some(number) = self.served_number.filter(|_| !self.is_timed_out) {
+            self.need_times.insert(number.min(saved_number), now.time);
         }
-        let wait = self.wait.get_or_insert_with(|| {
-            let transfer_time = slices.estimate_transfer_time(replica.summary());
-            let deadline = now.time + MIN_STAGING_TIMEOUT + transfer_time * STAGING_TIMEOUT_FACTOR;
-            self.rollout_deadline = self.rollout_deadline.max(deadline);
-            let is_large = transfer_time > replica.trust().link_profile().freshness() / LARGE_UPDATE_DIVISOR;
-            let replaces_table = replica.summary().staged_row_count.is_none();
-            Wait {
-                version: staged,
-                is_large,
-                replaces_table,
-                is_held_back: replaces_table && now.time < self.old_table_deadline,
-                deadline: if is_large { deadline } else { self.rollout_deadline },
-            }
-        });
-        if wait.is_held_back {
-            return false;
+        if self.need_times.len() > 2 * MAX_LIVE_VERSIONS {
+            self.need_times.pop_first();
         }
-        if wait.replaces_table && cells.settings.get_assignment().is_pool() {
-            self.replacement = Some(Replacement { parent, version: staged });
-        }
-        let are_workers_ready = || {
-            let can_serve = |held, successor| cells.can_serve_successor(held, successor, now);
-            if wait.is_large {
-                // A store that has just started has not heard its workers yet.
-                return now.time - self.start_time > cells.get_silence_timeout() && can_serve(parent, staged);
-            }
-            let oldest_age = MIN_LIVE_VERSIONS as u64 - 1;
-            if wait.replaces_table {
-                return (1..=oldest_age).filter_map(get_ancestor).all(|ancestor| can_serve(ancestor, parent));
-            }
-            let mut successors = (0..oldest_age).filter_map(get_ancestor).chain([staged]);
-            get_ancestor(oldest_age).is_none_or(|oldest| successors.any(|successor| can_serve(oldest, successor)))
+        // Workers that hold nothing may be restarting with the newest version on their disks.
+        let base_number = self.served_number.unwrap_or(saved_number);
+        let replaces_table = staged.is_some_and(|staged| summary.replaces_table(staged));
+        let evicts_needed_table = replaces_table
+            && Self::find_last_replacement(replica, cells).is_some_and(|(number, follow_time)| {
+                let is_pool = cells.settings.get_assignment().is_pool();
+                self.is_needed(number - 1, if is_pool { follow_time } else { Duration::ZERO }, now.time)
+            });
+        // Workers that hold the table have the memory for it.
+        let refusal = staged.filter(|staged| base_number < staged.number).and_then(|_| check_limits(replica).err());
+        let target = staged.filter(|_| !evicts_needed_table && refusal.is_none());
+        let target_number = target.map_or(saved_number, |target| target.number);
+        let estimate_time =
+            |first_number| estimate_transfer_time(&cells.settings, summary, first_number, target_number);
+        let backlog = if cells.lacks_workers(now) { Duration::ZERO } else { estimate_time(base_number) };
+        self.follow_progress(base_number, backlog, now.time);
+
+        let max_time = replica.trust().link_profile().freshness() / LONG_TRANSFER_DIVISOR;
+        let find_oldest = |count: usize| Some(live[live.len().checked_sub(count)?].number);
+        let is_last_held = |&number: &u64| self.is_needed(number, Duration::ZERO, now.time);
+        let follow_time = replica.trust().get_link_profiles().get_slowest().get_follow_time();
+        let is_used = |&number: &u64| {
+            cells.get_oldest_used_number().is_some_and(|used| used <= number)
+                && self.is_needed(number, follow_time, now.time)
         };
-        if now.time < wait.deadline && are_workers_ready() {
-            wait.deadline = now.time;
+        let retires_needed_version = find_oldest(MIN_LIVE_VERSIONS).filter(is_last_held).is_some()
+            || find_oldest(MAX_LIVE_VERSIONS).filter(is_used).is_some();
+        let is_long = estimate_time(saved_number) > max_time;
+        let readiness = match backlog > max_time {
+            // The first version has no parent, so nothing waits for it.
+            _ if live.is_empty() => Readiness::Ready,
+            _ if target.is_none() => Readiness::Waiting,
+            _ if !is_vouching && !is_long => Readiness::Ready,
+            _ if retires_needed_version => Readiness::Waiting,
+            false => Readiness::Ready,
+            true if self.is_timed_out => Readiness::TimedOut,
+            true => Readiness::Waiting,
+        };
+        // A worker drops an older table for a new one, which the other operator's clients may need until it is saved.
+        let is_announced = target.is_some() && (!replaces_table || is_long);
+        let refusal = refusal.map(|error| error.to_string());
+        if let Some(reason) = refusal.as_ref().filter(|_| refusal != self.decision.refusal) {
+            tracing::warn!("the store does not vote for the staged version: {reason}");
         }
-        now.time >= wait.deadline
+        self.decision = StagingDecision { version: staged, readiness, is_announced, refusal };
     }
 
-    /// A pool's worker holds two tables, so the next replacement drops the one before the last. Clients learn of the
-    /// last one only when the frontends list it, at most a rollout timeout after they have its manifest and the workers
-    /// can serve it.
-    fn track_replacement(&mut self, now: Now, replica: &Replica, cells: &Cells) {
-        // The grant, the request for the manifest, the manifest, and the start and the end of the frontend's timeout.
-        const LISTING_TICK_COUNT: u32 = 5;
-        let (history, saved_number) = (replica.history(), replica.get_saved_number());
-        let is_saved =
-            |version: VersionId| version.number <= saved_number && history.get_id(version.number) == Some(version);
-        let Some(Replacement { parent, version }) = self.replacement.filter(|last| is_saved(last.version)) else {
-            return;
-        };
-        let link_profile = replica.trust().link_profile();
-        let listing_time =
-            cells.settings.get_rollout_timeout(link_profile) + LISTING_TICK_COUNT * cells.settings.control_interval();
-        self.old_table_deadline = now.time + listing_time + replica.get_table_follow_time(version.number);
-        let mut successors = history.iter_entries(version.number..=saved_number).map(|entry| entry.id);
-        if now.time >= self.rollout_deadline
-            || successors.any(|successor| cells.can_serve_successor(parent, successor, now))
-        {
-            self.replacement = None;
+    /// Records that the workers have the version `base_number`, and that one lane needs `backlog` for the rest.
+    fn follow_progress(&mut self, base_number: u64, backlog: Duration, now: Time) {
+        if base_number > self.progress_number || backlog.is_zero() {
+            (self.progress_number, self.progress_time, self.is_timed_out) = (base_number, now, false);
         }
+        self.is_timed_out |= now >= self.progress_time + MIN_STAGING_TIMEOUT + backlog * STAGING_TIMEOUT_FACTOR;
     }
 }

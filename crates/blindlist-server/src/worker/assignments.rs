@@ -3,22 +3,35 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use blindlist_protocol::messages::control::SliceAssignment;
+use blindlist_protocol::messages::control::{PatchDetails, SliceAssignment};
 use blindlist_protocol::{MAX_LIVE_VERSIONS, STORE_COUNT, VersionId};
 use blindlist_runtime::Time;
 
-/// The last assignment of each store that is not silent, and when it arrived.
+/// What one store has sent in its last tick.
+struct Source {
+    receive_time: Time,
+    assignment: SliceAssignment,
+    details: PatchDetails,
+}
+
+/// The last assignment of each store that is not silent.
 #[derive(Default)]
-pub(super) struct Assignments([Option<(Time, SliceAssignment)>; STORE_COUNT]);
+pub(super) struct Assignments([Option<Source>; STORE_COUNT]);
 
 impl Assignments {
     pub fn set_assignment(&mut self, now: Time, store_index: usize, assignment: SliceAssignment) {
-        self.0[store_index] = Some((now, assignment));
+        self.0[store_index] = Some(Source { receive_time: now, assignment, details: PatchDetails::default() });
+    }
+
+    pub fn set_details(&mut self, store_index: usize, details: PatchDetails) {
+        if let Some(source) = &mut self.0[store_index] {
+            source.details = details;
+        }
     }
 
     pub fn expire_assignments(&mut self, now: Time, timeout: Duration) {
-        for assignment in &mut self.0 {
-            assignment.take_if(|(receive_time, _)| now - *receive_time > timeout);
+        for source in &mut self.0 {
+            source.take_if(|source| now - source.receive_time > timeout);
         }
     }
 
@@ -28,7 +41,7 @@ impl Assignments {
 
     /// Returns the newest saved versions that any store lists, newest first.
     pub fn get_live_versions(&self) -> Vec<VersionId> {
-        let all: BTreeSet<_> = self.iter_sources().flat_map(|source| &source.live).collect();
+        let all: BTreeSet<_> = self.iter_sources().flat_map(|source| &source.assignment.live).collect();
         all.into_iter().rev().take(MAX_LIVE_VERSIONS).copied().collect()
     }
 
@@ -36,7 +49,7 @@ impl Assignments {
     pub fn get_assigned_versions(&self) -> Vec<VersionId> {
         let mut versions = self.get_live_versions();
         let newest_number = versions.first().map_or(0, |version| version.number);
-        let staged = self.iter_sources().filter_map(|source| source.staged).max();
+        let staged = self.iter_sources().filter_map(|source| source.assignment.staged).max();
         if let Some(staged) = staged.filter(|staged| staged.number > newest_number) {
             versions.insert(versions.len().min(1), staged);
         }
@@ -45,21 +58,32 @@ impl Assignments {
 
     /// Returns whether a store serves the patches from `base` to `target`.
     pub fn has_patches(&self, base: VersionId, target: VersionId) -> bool {
-        self.iter_sources().any(|source| {
-            source.patch_bases.contains(&base.get_key())
-                && (source.staged == Some(target) || source.patch_bases.contains(&target.get_key()))
+        let (base_key, target_key) = (base.get_key(), target.get_key());
+        self.iter_sources().any(|Source { assignment, details, .. }| {
+            let is_target = assignment.staged == Some(target) || assignment.patch_bases.contains(&target_key);
+            is_target && assignment.patch_bases.contains(&base_key)
+                || [base_key, target_key].iter().all(|key| details.previous_bases.contains(key))
         })
     }
 
-    /// Returns whether a store serves the slices of `version`.
-    pub fn has_slices(&self, version: VersionId) -> bool {
-        self.iter_sources().any(|source| {
-            let is_listed = source.live.contains(&version) || source.staged == Some(version);
-            (is_listed || source.patch_bases.contains(&version.get_key())) && source.slice_floor <= version.number
-        })
+    /// Returns the version that one patch from `base` towards `target` reaches, so that it has one large step at most.
+    pub fn limit_patch_target(&self, base: VersionId, target: VersionId) -> VersionId {
+        let large_versions = self.iter_sources().flat_map(|source| source.details.large_versions.iter().copied());
+        let is_next = |&version: &VersionId| version.number > base.number && self.has_patches(base, version);
+        large_versions.filter(is_next).fold(target, VersionId::min)
     }
 
-    fn iter_sources(&self) -> impl Iterator<Item = &SliceAssignment> {
-        self.0.iter().flatten().map(|(_, assignment)| assignment)
+    /// Returns how many stores serve the slices of `version`.
+    pub fn count_slice_sources(&self, version: VersionId) -> usize {
+        let has_slices = |Source { assignment, details, .. }: &&Source| {
+            let is_listed = assignment.live.contains(&version) || assignment.staged == Some(version);
+            let mut bases = assignment.patch_bases.iter().chain(&details.previous_bases);
+            (is_listed || bases.any(|&key| key == version.get_key())) && assignment.slice_floor <= version.number
+        };
+        self.iter_sources().filter(has_slices).count()
+    }
+
+    fn iter_sources(&self) -> impl Iterator<Item = &Source> {
+        self.0.iter().flatten()
     }
 }

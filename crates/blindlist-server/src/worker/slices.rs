@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use blindlist_link::{FrameWriter, UnverifiedObject};
-use blindlist_protocol::messages::control::{HighestVersion, SliceAssignment};
+use blindlist_protocol::messages::control::{HighestVersion, PatchDetails, SliceAssignment};
 use blindlist_protocol::messages::{Fetcher, ObjectName};
 use blindlist_protocol::{OperatorSettings, Trust, VersionId, VersionKey};
 use blindlist_runtime::{Executor, Task, Time};
@@ -22,7 +22,7 @@ use super::table_format::TableError;
 use super::throttle::Throttle;
 use crate::SliceObject;
 
-/// Bounds the size of a download. It is more versions than a store keeps patches for.
+/// Bounds the size of a download, in patches that change every row. A store keeps far smaller diffs.
 const MAX_PATCH_COUNT: usize = 64;
 /// The control ticks after which a silent store's assignment, or a download without chunks, is given up.
 const TIMEOUT_TICKS: u32 = 10;
@@ -52,7 +52,7 @@ struct Transfer {
 
 pub(super) struct SliceSet {
     executor: Arc<dyn Executor>,
-    lane_bytes: usize,
+    pub lane_bytes: usize,
     timeout: Duration,
     rollout_timeout: Duration,
     /// The last control tick in which the newest saved version was held. It is `None` until the process has also held
@@ -144,6 +144,10 @@ impl SliceSet {
         self.assignments.set_assignment(now, store_index, assignment);
     }
 
+    pub fn handle_patch_details(&mut self, store_index: usize, details: PatchDetails) {
+        self.assignments.set_details(store_index, details);
+    }
+
     pub fn handle_chunk(&mut self, now: Time, store_index: usize, body: &[u8]) {
         for transfer in [&mut self.patch_transfer, &mut self.slice_transfer] {
             let missing_size = transfer.fetcher.get_missing_size();
@@ -197,18 +201,20 @@ impl SliceSet {
         self.assignments.get_live_versions().first().is_some_and(|&newest| self.held.contains(newest))
     }
 
-    /// Returns the patches to `target` from the nearest held version for which a store has them.
+    /// Returns the next patches towards `target`, from the nearest held version for which a store has them.
     fn select_patches(&self, target: VersionId) -> Option<ObjectName> {
         let bases =
             self.held.as_slice().iter().map(|held| held.id).filter(|&base| self.assignments.has_patches(base, target));
-        Some(ObjectName::SlicePatches { base: bases.min_by_key(|base| base.number.abs_diff(target.number))?, target })
+        let base = bases.min_by_key(|base| base.number.abs_diff(target.number))?;
+        Some(ObjectName::SlicePatches { base, target: self.assignments.limit_patch_target(base, target) })
     }
 
     fn can_download_table(&self, target: VersionId, assigned: &[VersionId]) -> bool {
-        self.assignments.has_slices(target) && self.held.has_room_for_table(target, assigned)
+        self.assignments.count_slice_sources(target) > 0 && self.held.has_room_for_table(target, assigned)
     }
 
-    /// A download that progresses is finished even if its version retires, since it is a base for patches.
+    /// A download that progresses is finished even if its version retires, since it is a base for patches, unless so
+    /// few stores have that version that a new download would end sooner.
     fn select_downloads(&mut self, now: Time, assigned: &[VersionId]) {
         let missing: Vec<_> = assigned.iter().copied().filter(|&id| !self.held.contains(id)).collect();
         let timeout = self.timeout;
@@ -222,9 +228,14 @@ impl SliceSet {
             |&target: &VersionId| self.select_patches(target).is_none() && self.can_download_table(target, assigned);
         let target = missing.into_iter().find(needs_table);
         let is_useful = |partial: &PartialTable, target| {
-            let is_last_slice = partial.slices.len() + 1 == partial.slice_count;
-            (partial.version == target || self.assignments.has_patches(partial.version, target))
-                && (self.assignments.has_slices(partial.version) || is_last_slice && !is_slice_stalled)
+            let missing_count = partial.slice_count - partial.slices.len();
+            let [source_count, target_source_count] =
+                [partial.version, target].map(|version| self.assignments.count_slice_sources(version));
+            // A store that still has the last slice in its cache continues to send it.
+            let source_count = source_count.max(usize::from(missing_count == 1 && !is_slice_stalled));
+            // Half of the present slice counts as missing.
+            let is_faster = (2 * missing_count - 1) * target_source_count <= 2 * partial.slice_count * source_count;
+            (partial.version == target || self.assignments.has_patches(partial.version, target)) && is_faster
         };
         // Without any assignment nothing is known, so the slices that have arrived stay.
         let is_kept = self

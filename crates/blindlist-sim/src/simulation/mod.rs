@@ -19,7 +19,7 @@ use crate::ledger::Ledger;
 use crate::parameters::STEP;
 use crate::publication::Publications;
 use crate::workload::Workload;
-use crate::{Cluster, Fault, FaultId, Parameters, Promise, Statistics, Trace, Violation};
+use crate::{Cluster, Fault, FaultId, Parameters, Promise, QueuedUpdate, Statistics, Trace, Violation};
 
 /// An empty worker needs about 15 s at the lane rate of [`Parameters`], and is left out for 60 s after wrong answers.
 const RECOVERY_TIMEOUT: Duration = Duration::from_secs(90);
@@ -122,6 +122,11 @@ impl Simulation {
         Ok(())
     }
 
+    /// Ends the requirement that every slot is on time.
+    pub(crate) fn allow_failed_slots(&mut self) {
+        self.failed_slot_limit = None;
+    }
+
     /// Sets whether clients can download the static prefilter files. Without them, recovery needs no prefilter.
     pub fn serve_filter_files(&mut self, is_served: bool) {
         self.cluster.serves_filter_files = is_served;
@@ -135,6 +140,21 @@ impl Simulation {
     /// Submits a list update as soon as a publisher accepts one, with `extra_record_count` further records.
     pub fn request_update(&mut self, extra_record_count: usize) {
         self.publications.request_update(extra_record_count);
+    }
+
+    /// Submits `update` as soon as a publisher leads, without waiting for the outcome of earlier ones.
+    pub fn queue_update(&mut self, update: QueuedUpdate) {
+        self.publications.queue_update(update);
+    }
+
+    /// Returns whether an update has no outcome yet.
+    pub fn has_queued_updates(&self) -> bool {
+        self.publications.has_queued_updates()
+    }
+
+    /// Returns the number of updates that a publisher has reported as saved.
+    pub fn count_acknowledged_updates(&self) -> u64 {
+        self.publications.count_acknowledged()
     }
 
     /// Copies the durable contents of every disk, for [`DiskFault::Backup`](crate::DiskFault::Backup).
@@ -222,7 +242,9 @@ impl Simulation {
 
     /// With a 30 s tick, a client takes several minutes to notice a silence, back off and fetch a version.
     fn get_recovery_timeout(&self) -> Duration {
-        RECOVERY_TIMEOUT.max(8 * self.cluster.link_profile().request_interval())
+        // An empty worker may need the table that clients use and its successor.
+        let transfer_time = self.cluster.parameters().transfer_time.unwrap_or_default();
+        RECOVERY_TIMEOUT.max(8 * self.cluster.link_profile().request_interval()) + 2 * transfer_time
     }
 
     /// Publishes an update, and runs until the publisher reports it saved and every host serves it.

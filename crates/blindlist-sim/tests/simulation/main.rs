@@ -15,6 +15,7 @@ mod resizes;
 mod restores;
 mod seeds;
 mod stripes;
+mod transfers;
 mod version_window;
 mod versions;
 

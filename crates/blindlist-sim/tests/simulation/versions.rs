@@ -218,8 +218,14 @@ fn large_update_reaches_the_workers_before_its_predecessor_expires() -> TestResu
 /// The update replaces the table, so no patch leads from the newest version to its parent.
 #[test]
 fn restarted_workers_regain_every_version_that_frontends_list() -> TestResult {
-    for disk in [DiskFault::Current, DiskFault::Empty] {
+    for (disk, is_parent_used) in
+        [DiskFault::Current, DiskFault::Empty].into_iter().flat_map(|disk| [(disk, false), (disk, true)])
+    {
         let mut parameters = Parameters::default();
+        if is_parent_used {
+            // The clients have 150 s to leave the parent.
+            parameters.use_fleet_links(30_000);
+        }
         let generation = &mut parameters.spec.generation;
         (generation.freshness_ms, generation.publish_interval_ms) = (600_000, 300_000);
         let mut simulation = Simulation::start(12, parameters)?;
@@ -230,12 +236,15 @@ fn restarted_workers_regain_every_version_that_frontends_list() -> TestResult {
         let workers = simulation.cluster().list_role(Role::Worker);
         simulation.run_with_fault(crash_hosts(&workers, disk), SECOND)?;
         simulation.wait_for_recovery()?;
+        // The frontend sees the workers' versions in its next control tick.
+        simulation.run_for(SECOND)?;
         let cluster = simulation.cluster();
         let frontend = cluster.get_frontend_status(cluster.list_role(Role::Frontend)[0]).unwrap();
         let listed: Vec<_> = frontend.versions.iter().map(|version| version.number).collect();
-        assert_eq!(listed, [version, version + 1]);
+        assert!(listed == [version, version + 1] || !is_parent_used && listed == [version + 1], "{listed:?}");
         for worker in workers {
-            assert_eq!(cluster.get_worker_status(worker).unwrap().held_versions, listed, "{disk:?}");
+            let held = cluster.get_worker_status(worker).unwrap().held_versions;
+            assert!(held == listed || !is_parent_used && held == [version, version + 1], "{disk:?} {held:?}");
         }
         simulation.finish()?;
     }

@@ -7,7 +7,7 @@ use blindlist_sim::{ServerSetup, add_server};
 use crate::cluster::*;
 
 /// Gives every node of `party` a new key, and revokes the previous one.
-fn replace_keys(cluster: &Cluster, party: Party, saved_version: Option<VersionId>) {
+pub fn replace_keys(cluster: &Cluster, party: Party, saved_version: Option<VersionId>) {
     let (deployment, mut random) = (&mut *cluster.deployment.borrow_mut(), SeededRandom::new(1000 + party as u64));
     let root = &deployment.root_secrets[party as usize];
     let mut statement = KeyStatement::new(party, root.derive_verifying_key());

@@ -12,6 +12,7 @@ mod keys;
 mod malicious;
 mod memory_faults;
 mod metadata;
+mod offers;
 mod old_disks;
 mod prefilter;
 mod probe;

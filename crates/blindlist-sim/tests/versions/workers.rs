@@ -1,6 +1,6 @@
 //! What the stores of operator A supply to workers.
 
-use blindlist_protocol::messages::control::{SliceAssignment, WorkerStatus};
+use blindlist_protocol::messages::control::{PatchDetails, SliceAssignment, WorkerStatus};
 use blindlist_protocol::messages::{Message, ObjectName};
 use blindlist_protocol::*;
 use blindlist_runtime::simulation::HostId;
@@ -24,7 +24,7 @@ fn start_with_narrow_lane(seed: u64) -> Cluster {
     Cluster::start(&spec, seed)
 }
 
-fn add_worker(cluster: &mut Cluster, index: usize) -> HostId {
+pub fn add_worker(cluster: &mut Cluster, index: usize) -> HostId {
     cluster.add_probe(NodeId::new(Operator::A, Role::Worker, index))
 }
 
@@ -53,7 +53,7 @@ fn download_slice(cluster: &mut Cluster, worker: HostId, store_index: usize, ver
         .concat()
 }
 
-fn report_versions(cluster: &mut Cluster, worker: HostId, versions: &[VersionId]) {
+pub fn report_versions(cluster: &mut Cluster, worker: HostId, versions: &[VersionId]) {
     let status = WorkerStatus { held: versions.iter().map(VersionId::get_key).collect(), speed: 0 };
     cluster.with_probe(worker, |probe| probe.frame = Some((WorkerStatus::KIND, encode(&status))));
 }
@@ -190,6 +190,66 @@ fn second_new_table_is_neither_saved_nor_announced_before_the_workers_hold_the_f
 }
 
 #[test]
+fn worker_that_lags_gets_its_own_base_and_the_next_large_versions() {
+    let mut spec = create_spec();
+    spec.settings.worker_lane_bytes = 2000;
+    let mut cluster = Cluster::start(&spec, 8);
+    let (worker, first) = (add_worker(&mut cluster, 0), cluster.get_manifest(A[0], 1).compute_id());
+    report_versions(&mut cluster, worker, &[first]);
+    let large_numbers = [100..300, 300..500].map(|indices| cluster.publish(create_upserts(indices, "large")).version);
+    let newest = cluster.publish_versions(20);
+    cluster.run_for(SECOND);
+    let large_versions = large_numbers.map(|number| cluster.get_manifest(A[0], number).compute_id());
+    assert_eq!(cluster.get_message::<PatchDetails>(worker, 0).unwrap().large_versions, large_versions);
+    let expected = (1..=3).chain(newest - 12..=newest).map(|number| cluster.get_manifest(A[0], number).compute_id());
+    let assignment: SliceAssignment = cluster.get_message(worker, 0).unwrap();
+    assert!(assignment.patch_bases.into_iter().eq(expected.map(|version| version.get_key())));
+    let (mut slice, (_, expected)) = (read_slice(&cluster, 0, 1).1, read_slice(&cluster, 0, 2));
+    let name = ObjectName::SlicePatches { base: first, target: large_versions[0] };
+    cluster.deployment.borrow_mut().topologies[0].settings.worker_lane_bytes = 55_000;
+    cluster.reload_nodes();
+    let start_time = cluster.world.get_time();
+    for patch in decode_parts(&cluster.download_object(worker, 0, name), large_versions[0]) {
+        patch_encoded_slice(&get_slice_spec(&cluster, 0), &mut slice, &patch).unwrap();
+    }
+    assert!(slice == expected);
+    cluster.download_object(worker, 0, ObjectName::Slice { version: first, index: 0 });
+    assert!(cluster.world.get_time() - start_time < SECOND, "the reload has not widened the lane");
+}
+
+#[test]
+fn store_frees_large_diffs_and_a_replaced_table_that_no_worker_needs() {
+    let mut spec = create_spec();
+    (spec.settings.worker_lane_bytes, spec.generation.freshness_ms) = (55_000, 10_000);
+    let mut cluster = Cluster::start(&spec, 9);
+    let row_bytes = cluster.trust.initial_geometry().get_row_bytes() as u64;
+    let get_retained_bytes = |cluster: &Cluster| cluster.get_status(A[0]).unwrap().retained_bytes;
+    for (record_count, update_count) in [(400, 5), (1500, 1)] {
+        for index in 0..update_count {
+            cluster.publish(create_upserts(0..record_count, &format!("{record_count} {index}")));
+        }
+        cluster.run_for(SECOND);
+        assert!(get_retained_bytes(&cluster) > row_bytes / 2, "record_count={record_count}");
+        cluster.publish_versions(2);
+        cluster.run_for(12 * SECOND);
+        assert!(get_retained_bytes(&cluster) <= row_bytes / 2, "record_count={record_count}");
+    }
+}
+
+#[test]
+fn store_names_the_lane_size_that_its_table_needs() {
+    let mut spec = create_spec();
+    (spec.settings.worker_lane_bytes, spec.generation.freshness_ms) = (1000, 10_000);
+    let mut cluster = Cluster::start(&spec, 10);
+    let required_bytes = cluster.get_status(A[0]).unwrap().required_worker_lane_bytes.unwrap();
+    // Two lanes carry the slice in the 97 ticks before clients must start to follow.
+    assert_eq!(required_bytes, (get_slice_spec(&cluster, 0).encoded_size() as f64 / 195.0).ceil() as usize);
+    cluster.deployment.borrow_mut().topologies[0].settings.worker_lane_bytes = required_bytes;
+    cluster.reload_nodes();
+    assert_eq!(cluster.get_status(A[0]).unwrap().required_worker_lane_bytes, None);
+}
+
+#[test]
 fn reload_adds_and_removes_cells() {
     let mut spec = create_spec();
     spec.cell_count = 2;
@@ -205,7 +265,7 @@ fn reload_adds_and_removes_cells() {
         assert_eq!(workers.map(|worker| cluster.get_message::<SliceAssignment>(worker, 0).is_some()), expected);
     }
     let mut config = cluster.deployment.borrow().get_node_config(NodeId::new(Operator::A, Role::Store, 0));
-    config.topology.as_mut().unwrap().settings.worker_lane_bytes += 1;
+    config.topology.as_mut().unwrap().settings.frontend_lane_bytes += 1;
     let secret = cluster.deployment.borrow().secrets[&config.node].clone();
     assert!(
         cluster.world.with_node(A[0], |store: &mut Store, now| store.reload(&config, &secret, now)).unwrap().is_err()

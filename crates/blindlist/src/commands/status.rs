@@ -169,6 +169,8 @@ fn describe_role(role: &RoleReport, cause: Option<NotReadyCause>) -> Vec<String>
             let awaited_store = status.awaited_stores.iter().find(|(_, is_awaited)| **is_awaited);
             notes.extend(awaited_store.map(|(store, _)| format!("start {store}, with its own or an empty disk")));
             notes.extend(status.replica.is_backfilling.then(|| "fetching retained versions".to_owned()));
+            notes.extend(status.vote_refusal.iter().map(|reason| format!("does not vote for the new table: {reason}")));
+            notes.extend(status.required_worker_lane_bytes.map(|size| format!("raise worker_lane_bytes to {size}")));
             let ignored_peers = status.replica.peers.iter().filter(|peer| peer.has_other_history);
             notes.extend(ignored_peers.map(|peer| format!("{} has another history", peer.node)));
             let is_unreported = !status.is_vouching && cause != Some(NotReadyCause::NotVouching);

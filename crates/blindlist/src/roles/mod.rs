@@ -117,6 +117,10 @@ impl NodeProcess {
         role: Role,
         reload_hook: ReloadHook,
     ) -> Result<(Self, Resources)> {
+        // Workers and frontends reuse large buffers in every tick. The other roles need them only for large versions.
+        if matches!(role, Role::Store | Role::Publisher) {
+            blindlist_runtime::fix_mmap_threshold();
+        }
         let mut loaded = NodeFile::load(&arguments.config)?;
         let trust = loaded.config.create_trust()?;
         loaded.config.validate(&trust, role, &loaded.secret, read_clock().unix_seconds)?;

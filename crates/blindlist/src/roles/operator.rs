@@ -62,9 +62,8 @@ pub fn run_worker(arguments: WorkerArguments) -> Result<()> {
         sleep: std::thread::sleep,
     };
     let worker = Worker::new(&process.loaded.config, process.loaded.secret.clone(), resources, options, read_clock())?;
-    let config = &process.loaded.config;
-    let (generation, settings) =
-        (config.trust.generation.get_unverified().clone(), config.get_topology()?.settings.clone());
+    let generation = process.trust.generation().with_link_profile(&process.trust.get_link_profiles().newest);
+    let settings = process.loaded.config.get_cell_settings()?;
     let cpu_count = thread_count.min(count_cpus());
     std::thread::spawn(move || report_scan_shortfall(&generation, &settings, backend, cpu_count));
     process.run(worker, |_| {}, RoleReport::Worker)

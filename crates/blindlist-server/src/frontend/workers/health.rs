@@ -36,6 +36,8 @@ struct WorkerState {
 pub(in crate::frontend) enum Coverage {
     /// Some set of workers cannot serve it.
     Insufficient,
+    /// Every set can serve it, but a pool only to a part of its clients.
+    Partial,
     /// Every set can serve it, but a partition only with the answer of each holder, while other workers lack it.
     WithoutSpare,
     /// Every set can serve it, also if one holder is slow.
@@ -133,7 +135,9 @@ impl WorkerHealth {
             if !self.assignment.can_serve_version(holder_count, usable_count) {
                 return Coverage::Insufficient;
             }
-            if holder_count < usable_count {
+            if !self.assignment.can_serve_all_clients(holder_count, usable_count) {
+                coverage = Coverage::Partial;
+            } else if holder_count < usable_count {
                 let has_spare = self.assignment.is_pool() || holder_count > self.assignment.get_required_count();
                 coverage = coverage.min(if has_spare { Coverage::Decodable } else { Coverage::WithoutSpare });
             }

@@ -193,11 +193,17 @@ impl Layout {
         ]
     }
 
+    /// Returns the workers, or else the frontends, of the machine that has the most.
+    pub fn count_machine_nodes(&self, role: Role) -> f64 {
+        let count =
+            if role == Role::Worker { self.spec.settings.get_worker_count() } else { self.get_frontends_per_cell() };
+        count.div_ceil(self.machines_per_cell) as f64
+    }
+
     /// Returns the bytes per second that the workers and frontends of the busiest machine send.
     pub fn get_machine_send_rate(&self) -> f64 {
-        let count_local = |count: usize| count.div_ceil(self.machines_per_cell) as f64;
-        count_local(self.get_frontends_per_cell()) * self.traffic.frontend_total
-            + count_local(self.spec.settings.get_worker_count()) * self.traffic.worker_total
+        self.count_machine_nodes(Role::Frontend) * self.traffic.frontend_total
+            + self.count_machine_nodes(Role::Worker) * self.traffic.worker_total
     }
 
     /// Describes the first limit that the full load exceeds: the CPUs, a single thread or a machine's network.

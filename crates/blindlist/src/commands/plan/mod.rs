@@ -2,6 +2,7 @@
 
 mod comparison;
 mod layout;
+mod memory;
 mod mirrors;
 mod report;
 mod traffic;

@@ -12,9 +12,10 @@ use serde::Serialize;
 
 use super::comparison::{Comparison, LayoutSummary};
 use super::layout::Layout;
+use super::memory::MemoryBounds;
 use super::mirrors::MirrorLoad;
 use super::traffic::compute_byte_rate;
-use crate::cost_model::{RECOVERY_SOURCE_COUNT, SATURATION_UTILIZATION, WORKER_MEMORY_FACTOR, get_client_slot_rate};
+use crate::cost_model::{RECOVERY_SOURCE_COUNT, SATURATION_UTILIZATION, get_client_slot_rate};
 
 /// A label and its text.
 type Row = (&'static str, String);
@@ -48,6 +49,7 @@ pub struct Report {
     machine_send_bytes_per_second: f64,
     store_send_bytes_per_second: f64,
     worker_memory_bytes: usize,
+    memory_bytes: MemoryBounds,
     worker_recovery_seconds: f64,
     store_recovery_seconds: f64,
     layouts: Comparison,
@@ -64,7 +66,7 @@ impl Report {
         mirrors: Option<MirrorLoad>,
     ) -> Result<Self> {
         let DeploymentSpec { generation, settings, .. } = &layout.spec;
-        let traffic = &layout.traffic;
+        let (traffic, memory_bytes) = (&layout.traffic, MemoryBounds::new(layout)?);
         let slices = list_slice_specs(generation.get_initial_layout()?, settings, 0)?;
         let slice_size: usize = slices.iter().map(|slice| slice.encoded_size()).sum();
         let worker_lane = compute_byte_rate(settings.worker_lane_bytes, settings.control_interval_ms);
@@ -99,7 +101,8 @@ impl Report {
             thread_loads: layout.list_thread_loads().into(),
             machine_send_bytes_per_second: layout.get_machine_send_rate(),
             store_send_bytes_per_second: traffic.store_total,
-            worker_memory_bytes: WORKER_MEMORY_FACTOR * slice_size,
+            worker_memory_bytes: memory_bytes.worker as usize,
+            memory_bytes,
             worker_recovery_seconds: slice_size as f64 / worker_lane / RECOVERY_SOURCE_COUNT,
             store_recovery_seconds: generation.max_records as f64 * RECORD_SIZE as f64
                 / traffic.store_lane
@@ -183,7 +186,8 @@ impl Report {
 
 impl fmt::Display for Report {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let rows = self.describe_capacity().into_iter().chain(self.describe_topology()).chain(self.describe_traffic());
+        let rows = self.describe_capacity().into_iter().chain(self.describe_topology());
+        let rows = rows.chain(self.memory_bytes.describe_bounds()).chain(self.describe_traffic());
         for (label, text) in rows.chain(self.mirrors.iter().flat_map(MirrorLoad::describe_load)) {
             writeln!(formatter, "{label:<24}{text}")?;
         }
