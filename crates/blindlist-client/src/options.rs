@@ -13,8 +13,8 @@ pub struct ClientOptions {
     /// A check is refused this long after its submission. The queue holds what the slots carry in half of it.
     ///
     /// The default is 3 s, or longer if the client has too few slots for the largest URL, a tick above 300 ms, or a
-    /// deadline that leaves no time to repeat a lost slot. A check that new versions have delayed, and none of whose
-    /// slots has failed, has twice the default. A value that is set is never exceeded.
+    /// deadline that leaves no time to repeat a lost slot. A check that new versions have delayed has twice the
+    /// default, unless a slot has failed and it has no decision. A value that is set is never exceeded.
     /// Without a fresh version, or while an operator is silent, a check is refused within 3 s, whatever this value.
     pub check_timeout: Option<Duration>,
     /// The verified answers that are cached for each caller until the version changes.

@@ -86,11 +86,11 @@ impl Caller {
         Some(self.waiters.get(&(version, *self.queue.front()?))?.first()?.check_serial)
     }
 
-    /// Forgets the waiters that `is_waiting` rejects, and the queued lookups that nobody else waits for.
-    pub fn prune_queue(&mut self, version: u64, is_waiting: impl Fn(&Waiter) -> bool) {
+    /// Applies `prune` to the waiters of each queued lookup, and forgets the lookups that nobody else waits for.
+    pub fn prune_queue(&mut self, version: u64, prune: impl Fn(&mut Vec<Waiter>)) {
         self.queue.retain(|&target| {
             let waiters = self.waiters.entry((version, target)).or_default();
-            waiters.retain(&is_waiting);
+            prune(waiters);
             !waiters.is_empty() || self.waiters.remove(&(version, target)).is_none()
         });
     }

@@ -151,10 +151,12 @@ impl Check {
         self.deadline + (self.deadline - self.start_time) * self.is_extensible.into()
     }
 
-    /// Returns whether the links, which now name `version`, have changed it since the admission, and no slot has failed.
+    /// Returns whether the links, which now name `version`, have changed it since the admission.
+    ///
+    /// After a failed slot that holds only for a decided check, whose caller no longer waits to act.
     pub(super) fn may_extend(&self, version: u64) -> bool {
         !self.is_extended
-            && self.refusal == Refusal::Timeout
+            && (self.refusal == Refusal::Timeout || self.is_decided())
             && self.admission_version.is_some_and(|number| number != version)
     }
 

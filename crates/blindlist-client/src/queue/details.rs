@@ -86,10 +86,10 @@ impl DetailLookups {
         self.0.extract_if(.., |detail| !keeps_sent || detail.get_unsent_chunks() != 0).collect()
     }
 
-    /// Forgets the waiters that `is_waiting` rejects, and the entries that nobody else waits for.
-    pub fn prune(&mut self, is_waiting: impl Fn(&Waiter) -> bool) {
+    /// Applies `prune` to the caller and the waiters of each entry, and forgets the entries that nobody else waits for.
+    pub fn prune(&mut self, prune: impl Fn(CallerId, &mut Vec<Waiter>)) {
         self.0.retain_mut(|detail| {
-            detail.waiters.retain(&is_waiting);
+            prune(detail.lookup.caller, &mut detail.waiters);
             !detail.waiters.is_empty()
         });
     }

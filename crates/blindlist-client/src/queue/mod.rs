@@ -60,6 +60,8 @@ pub(crate) struct CheckQueue {
     checks: BTreeMap<u64, Check>,
     /// The expiry and the serial of each check.
     expiries: BTreeSet<(Time, u64)>,
+    /// The caller, the ID and the serial of each check that the program can cancel.
+    cancellable_checks: BTreeSet<(CallerId, u64, u64)>,
     next_serial: u64,
     /// The checks that wait for a fresh version, for its prefilter, or to be planned for them.
     unplanned: Vec<Waiter>,
@@ -85,6 +87,7 @@ impl CheckQueue {
             global_refusal: None,
             checks: BTreeMap::new(),
             expiries: BTreeSet::new(),
+            cancellable_checks: BTreeSet::new(),
             next_serial: 0,
             unplanned: Vec::new(),
             deferred: DeferredWork::default(),
@@ -210,7 +213,7 @@ impl CheckQueue {
         waiters.sort_unstable();
         let mut checks: Vec<_> = waiters.iter().filter_map(|waiter| self.remove_check(waiter.check_serial)).collect();
         checks.iter_mut().for_each(|check| check.findings = Findings::default());
-        self.details.prune(|waiter| is_waiting(&self.checks, waiter));
+        self.details.prune(|_, waiters| waiters.retain(|waiter| is_waiting(&self.checks, waiter)));
         checks
     }
 
@@ -249,15 +252,21 @@ impl CheckQueue {
     ///
     /// Admission cannot reserve those slots, since it does not know how many versions will follow.
     pub fn expire_checks(&mut self, now: Time) {
-        let check_count = self.checks.len();
+        let mut ended_serials = BTreeMap::<CallerId, BTreeSet<u64>>::new();
         let has_version = self.get_fresh_version(now).is_some();
         while let Some(&(_, serial)) = self.expiries.first().filter(|&&(expiry, _)| expiry <= now) {
+            let caller = self.checks[&serial].caller;
             if self.answer_with_whole_records(now, serial, self.version) {
+                ended_serials.entry(caller).or_default().insert(serial);
                 continue;
             }
             let Some(mut check) = self.remove_check(serial) else { break };
-            if has_version && check.may_extend(self.version.number) {
-                (check.is_extended, check.overtake_limit) = (true, 0);
+            if has_version && self.global_refusal.is_none() && check.may_extend(self.version.number) {
+                check.is_extended = true;
+                // Details use only spare slots, so they must not suspend the turns of the callers.
+                if !self.repeats_only_details(&check) {
+                    check.overtake_limit = 0;
+                }
                 self.insert_check(serial, check);
                 continue;
             }
@@ -267,9 +276,10 @@ impl CheckQueue {
                 Refusal::NoFreshVersion { filter_age: None }
             };
             check.send_refusal(now, reason);
+            ended_serials.entry(caller).or_default().insert(serial);
         }
-        if self.checks.len() < check_count {
-            self.prune_waiters();
+        for (caller, serials) in ended_serials {
+            self.prune_waiters(caller, |serial| serials.contains(&serial));
         }
     }
 
@@ -280,13 +290,13 @@ impl CheckQueue {
 
     /// Refuses the oldest check of `caller` with `check_id`, if there is one, and withdraws its unsent lookups.
     pub fn cancel_check(&mut self, now: Time, caller: CallerId, check_id: u64) -> bool {
-        let serial =
-            self.checks.iter().find(|(_, check)| check.is_cancellable_as(caller, check_id)).map(|(&serial, _)| serial);
-        if let Some(check) = serial.and_then(|serial| self.remove_check(serial)) {
+        let mut checks = self.cancellable_checks.range((caller, check_id, 0)..=(caller, check_id, u64::MAX));
+        let Some(&(.., serial)) = checks.next() else { return false };
+        if let Some(check) = self.remove_check(serial) {
             check.send_refusal(now, Refusal::Cancelled);
-            self.prune_waiters();
         }
-        serial.is_some()
+        self.prune_waiters(caller, |other| other == serial);
+        true
     }
 
     fn iter_waiting_callers(&self) -> impl Iterator<Item = (CallerId, &Caller)> {
@@ -308,11 +318,25 @@ impl CheckQueue {
         own_count + other_count
     }
 
-    fn prune_waiters(&mut self) {
-        let is_waiting = |waiter: &Waiter| is_waiting(&self.checks, waiter);
-        self.unplanned.retain(is_waiting);
-        self.details.prune(is_waiting);
-        self.callers.values_mut().for_each(|caller| caller.prune_queue(self.version.number, is_waiting));
+    /// Withdraws the checks of `caller` whose serial `has_ended`. It costs no time for the checks of other callers.
+    fn prune_waiters(&mut self, caller: CallerId, has_ended: impl Fn(u64) -> bool) {
+        // Each use skips the waiters of ended checks, so this only bounds their memory.
+        if self.unplanned.len() > 2 * self.checks.len() {
+            self.unplanned.retain(|waiter| is_waiting(&self.checks, waiter));
+            self.unplanned.sort_unstable();
+            self.unplanned.dedup();
+        }
+        let prune = |waiters: &mut Vec<Waiter>| {
+            waiters.retain(|waiter| !has_ended(waiter.check_serial));
+            // The waiters of earlier attempts must keep no lookup.
+            waiters.drain(..waiters.iter().take_while(|waiter| !is_waiting(&self.checks, waiter)).count());
+        };
+        self.details.prune(|owner, waiters| {
+            if owner == caller {
+                prune(waiters)
+            }
+        });
+        self.callers.entry(caller).and_modify(|caller| caller.prune_queue(self.version.number, prune));
     }
 
     /// Makes room for the caller of `check`, or returns why its `targets` cannot be queued.
@@ -383,12 +407,16 @@ impl CheckQueue {
         self.expiries.insert((check.get_expiry(), check_serial));
         self.overtake_limits.insert((check.overtake_limit, check_serial));
         self.callers.entry(check.caller).and_modify(|caller| caller.check_weight += check.get_weight());
+        if check.mode == CheckMode::Cancellable {
+            self.cancellable_checks.insert((check.caller, check.id, check_serial));
+        }
         self.checks.insert(check_serial, check);
     }
 
     fn remove_check(&mut self, check_serial: u64) -> Option<Check> {
         let check = self.checks.remove(&check_serial)?;
         self.expiries.remove(&(check.get_expiry(), check_serial));
+        self.cancellable_checks.remove(&(check.caller, check.id, check_serial));
         self.overtake_limits.remove(&(check.overtake_limit, check_serial));
         self.callers.entry(check.caller).and_modify(|caller| caller.check_weight -= check.get_weight());
         Some(check)

@@ -312,3 +312,33 @@ fn restarted_check_reads_all_stripes_in_one_round_trip() {
     let (tick_count, result) = fixture.run_until_result();
     assert_eq!((tick_count, list_details(&result)), (0, (2, vec![&*create_detail(2, 200)])));
 }
+
+/// Returns a decided check at the end of its first timeout. Two of five slots have failed, and the version has changed.
+fn exhaust_timeout_in_overload() -> StripedFixture {
+    let mut fixture = StripedFixture::new(&[("a.test/", 200)], 0);
+    fixture.submit(0, 0, URL);
+    for slot_index in 0..10 {
+        if slot_index == 7 {
+            fixture.set_version(2);
+        }
+        let slot = fixture.send_slot();
+        fixture.receive_slot(slot, [1, 2, 5, 8].contains(&slot_index));
+    }
+    fixture
+}
+
+#[test]
+fn decided_check_collects_its_detail_despite_failed_slots_and_a_new_version() {
+    let (_, result) = exhaust_timeout_in_overload().run_until_result();
+    assert_eq!(list_details(&result), (2, vec![&*create_detail(2, 200)]));
+}
+
+#[test]
+fn silent_operator_ends_a_decided_check_at_once() {
+    let mut fixture = StripedFixture::new(&[("a.test/", 200)], 0);
+    fixture.submit(0, 0, URL);
+    fixture.run_ticks(1);
+    fixture.set_version(2);
+    fixture.fixture.queue.set_global_refusal(fixture.fixture.now, Some(Refusal::NoResponse));
+    assert_eq!(fixture.fixture.take_outcomes(), [(0, Err(Refusal::NoResponse))]);
+}
