@@ -167,7 +167,8 @@ impl ClientNode {
         let deadlines =
             [self.version_deadline.unwrap_or(valid_until), self.filter_deadline, self.silence.get_deadline()];
         let slot_expiry = self.slots.find_early_expiry(self.links.each_ref().map(OperatorLink::get_serving_mask));
-        deadlines.into_iter().chain(slot_expiry).filter(|&time| time > now).fold(poll_time, Time::min)
+        let deadlines = deadlines.into_iter().chain(slot_expiry).chain(self.versions.iter_deadlines());
+        deadlines.filter(|&time| time > now).fold(poll_time, Time::min)
     }
 
     /// Passes the work that the last exchanges have left to the executor.

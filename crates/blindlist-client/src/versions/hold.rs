@@ -32,6 +32,23 @@ fn get_run_time(link_profile: &LinkProfile) -> Duration {
     link_profile.request_interval() * (RUN_SLOT_COUNT.div_ceil(link_profile.slots_per_request.into()) - 1)
 }
 
+/// A request just after the change may find the checks still waiting for the new prefilter.
+fn get_run_start(link_profile: &LinkProfile, change_time: Time) -> Time {
+    change_time + link_profile.request_interval() / 8
+}
+
+/// Returns when a run ends although its statuses are missing.
+fn get_run_deadline(link_profile: &LinkProfile, change_time: Time) -> Time {
+    let timeout = get_run_time(link_profile) + link_profile.request_interval() + link_profile.deadline();
+    get_run_start(link_profile, change_time) + timeout
+}
+
+/// Lanes alone need time to catch up. With a short freshness bound, that time must leave room for a run.
+fn get_catch_up_time(link_profile: &LinkProfile) -> Duration {
+    let (bound, tick) = (link_profile.freshness(), link_profile.request_interval());
+    (bound / 2).min(bound.saturating_sub(tick * (RUN_SLOT_COUNT + ADOPTION_TICK_COUNT))).max(2 * tick)
+}
+
 /// The first change after a run may be only to a delta from the lanes, and a burst of versions may span two listings.
 fn allows_any_change(link_profile: &LinkProfile, run_end: Time, now: Time) -> bool {
     now - run_end <= link_profile.request_interval() * 3 / 2
@@ -51,22 +68,23 @@ impl VersionHold {
 
     /// Returns whether the version, which is valid until `expiry`, should stay.
     pub fn is_active(&self, link_profile: &LinkProfile, expiry: Time, now: Time) -> bool {
-        // Lanes alone need time to catch up. With a short freshness bound, that time must leave room for a run.
-        let (bound, tick) = (link_profile.freshness(), link_profile.request_interval());
-        let catch_up_time =
-            (bound / 2).min(bound.saturating_sub(tick * (RUN_SLOT_COUNT + ADOPTION_TICK_COUNT))).max(2 * tick);
-        expiry - now > catch_up_time
+        expiry - now > get_catch_up_time(link_profile)
             && self.last_change.is_some_and(|VersionChange { run_end, change_time }| {
                 !allows_any_change(link_profile, run_end, now) && !self.is_run_complete(link_profile, change_time, now)
             })
     }
 
+    /// Returns the times at which [`is_active`](Self::is_active) can become false without a message.
+    pub fn list_deadlines(&self, link_profile: &LinkProfile, expiry: Time) -> Option<[Time; 2]> {
+        let catch_up_start = Time(expiry.0.saturating_sub(get_catch_up_time(link_profile).as_nanos() as u64));
+        Some([catch_up_start, get_run_deadline(link_profile, self.last_change?.change_time)])
+    }
+
     /// A run ends with the statuses for its last request, so that the client moves on to the newest version in them.
-    fn is_run_complete(&self, link_profile: &LinkProfile, start: Time, now: Time) -> bool {
-        // A request just after the change may find the checks still waiting for the new prefilter.
-        let (run_time, start) = (get_run_time(link_profile), start + link_profile.request_interval() / 8);
+    fn is_run_complete(&self, link_profile: &LinkProfile, change_time: Time, now: Time) -> bool {
+        let (run_time, start) = (get_run_time(link_profile), get_run_start(link_profile, change_time));
         run_time.is_zero()
             || self.answered_times.iter().all(|&time| time - start > run_time)
-            || now - start > run_time + link_profile.request_interval() + link_profile.deadline()
+            || now >= get_run_deadline(link_profile, change_time)
     }
 }

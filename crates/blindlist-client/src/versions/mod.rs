@@ -329,6 +329,14 @@ impl VersionTracker {
         }
     }
 
+    /// Returns the times at which [`choose_version`](Self::choose_version) can move on without a message.
+    ///
+    /// A move that waits for the next tick withdraws the queued lookups just before that tick's slots.
+    pub fn iter_deadlines(&self) -> impl Iterator<Item = Time> {
+        let hold_deadlines = self.hold.list_deadlines(self.trust.link_profile(), self.get_fresh_version().valid_until);
+        self.common.values().copied().chain(hold_deadlines.filter(|_| self.is_held).into_iter().flatten())
+    }
+
     /// Returns whether both operators serve a version of a restore that has followed `version`.
     fn is_restore_served(&self, version: &SavedVersion, now: Time) -> bool {
         self.manifests
