@@ -105,8 +105,10 @@ impl Node for TransportNode {
     }
 
     fn get_next_deadline(&self) -> Time {
-        let deadlines =
-            self.paths.iter().map(|path| path.get_attempt_time(&self.reachability).min(path.resolution_time));
+        let deadlines = self
+            .paths
+            .iter()
+            .map(|path| path.get_attempt_time(&self.reachability, self.node.link_profile()).min(path.resolution_time));
         deadlines.fold(self.node.get_next_deadline().min(self.reachability.get_next_deadline()), Time::min)
     }
 }

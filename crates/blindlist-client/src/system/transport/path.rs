@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use blindlist_link::UnrelatedHello;
-use blindlist_protocol::{Endpoint, Operator, Transport};
+use blindlist_protocol::{Endpoint, LinkProfile, Operator, Transport};
 use blindlist_runtime::{ClientStream, OsRandom, SocketDriver, Time, find_local_address};
 
 use super::attempt::{Attempt, connect_stream, resolve_endpoint};
@@ -13,6 +13,10 @@ use crate::ClientNode;
 
 /// After a request without any datagram by UDP for this long, the names of the UDP endpoints are resolved again.
 const RESOLUTION_TIMEOUT: Duration = Duration::from_secs(10);
+/// After a stream has timed out, each request gets a new one, whose attempt starts this long before it.
+const RENEWAL_LEAD: Duration = Duration::from_secs(4);
+/// The requests that get a new stream after the first timeout. Each further timeout doubles it.
+const MIN_RENEWAL_COUNT: u32 = 8;
 
 pub(super) struct PathContext<'a> {
     pub now: Time,
@@ -31,6 +35,35 @@ struct OpenStream {
     unanswered_since: Option<Time>,
 }
 
+/// Replaces streams just before their requests, since a middlebox may forget an idle connection without a reset.
+#[derive(Default)]
+struct StreamRenewal {
+    /// The last request, unless an attempt has started for the next.
+    request_time: Option<Time>,
+    remaining_count: u32,
+    /// The value of `remaining_count` after the last timeout.
+    initial_count: u32,
+}
+
+impl StreamRenewal {
+    fn record_timeout(&mut self) {
+        self.initial_count = self.initial_count.saturating_mul(2).max(MIN_RENEWAL_COUNT);
+        self.remaining_count = self.initial_count;
+    }
+
+    /// With a shorter tick than the timeout of a stream, none is idle for long.
+    fn get_attempt_time(&self, link_profile: &LinkProfile) -> Time {
+        let delay = link_profile.request_interval().saturating_sub(RENEWAL_LEAD);
+        let is_needed = self.remaining_count > 0 && delay > get_stream_timeout(link_profile);
+        self.request_time.filter(|_| is_needed).map_or(Time::MAX, |time| time + delay)
+    }
+}
+
+/// A new connection is faster than TCP's backoff, and delivers no old request.
+fn get_stream_timeout(link_profile: &LinkProfile) -> Duration {
+    2 * (link_profile.deadline() + RESPONSE_TIMEOUT)
+}
+
 pub(super) struct Path {
     pub operator: Operator,
     /// The frontend's address in its group.
@@ -42,6 +75,7 @@ pub(super) struct Path {
     stream: Option<Box<OpenStream>>,
     stream_attempt: Option<Attempt<ClientStream>>,
     attempt_time: Time,
+    renewal: StreamRenewal,
     /// Whether an attempt to connect a stream has started.
     pub has_attempted_stream: bool,
     /// Whether the current step of the node has sent a request.
@@ -59,6 +93,7 @@ impl Path {
             stream: None,
             stream_attempt: None,
             attempt_time: Time::MAX,
+            renewal: StreamRenewal::default(),
             has_attempted_stream: false,
             has_new_request: false,
         }
@@ -69,10 +104,12 @@ impl Path {
     }
 
     /// Returns when to connect a stream.
-    pub fn get_attempt_time(&self, reachability: &Reachability) -> Time {
-        let is_needed =
-            reachability.is_blocked(self.operator) && self.stream.is_none() && self.stream_attempt.is_none();
-        if is_needed { self.attempt_time } else { Time::MAX }
+    pub fn get_attempt_time(&self, reachability: &Reachability, link_profile: &LinkProfile) -> Time {
+        match self.stream {
+            _ if !reachability.is_blocked(self.operator) || self.stream_attempt.is_some() => Time::MAX,
+            Some(_) => self.renewal.get_attempt_time(link_profile),
+            None => self.attempt_time,
+        }
     }
 
     /// Collects finished attempts, closes a stream that has timed out, and starts an attempt that is due.
@@ -82,17 +119,25 @@ impl Path {
         self.update_udp_address(context);
         if let Some(mut stream) = Attempt::take_success(&mut self.stream_attempt)
             && reachability.is_blocked(self.operator)
+            && self.stream.as_ref().is_none_or(|open| open.unanswered_since.is_none())
             && driver.register_stream(&mut stream).is_ok()
         {
-            tracing::info!("UDP to {} is not answered; using a stream", self.address);
+            if self.stream.is_none() {
+                tracing::info!("UDP to {} is not answered; using a stream", self.address);
+            }
             let udp_probe = node.links[self.operator.index()].create_probe(&mut OsRandom);
             self.stream = Some(Box::new(OpenStream { stream, udp_probe, request: None, unanswered_since: None }));
         }
-        // A new connection is faster than TCP's backoff, and delivers no old request.
-        let timeout = 2 * (link_profile.deadline() + RESPONSE_TIMEOUT);
-        self.stream.take_if(|open| is_partitioned || open.unanswered_since.is_some_and(|since| now - since > timeout));
-        if now < self.get_attempt_time(reachability) {
+        let is_overdue = |since| now - since > get_stream_timeout(link_profile);
+        if self.stream.take_if(|open| open.unanswered_since.is_some_and(is_overdue)).is_some() {
+            self.renewal.record_timeout();
+        }
+        self.stream.take_if(|_| is_partitioned);
+        if now < self.get_attempt_time(reachability, link_profile) {
             return;
+        }
+        if now >= self.renewal.get_attempt_time(link_profile) {
+            (self.renewal.request_time, self.renewal.remaining_count) = (None, self.renewal.remaining_count - 1);
         }
         // Until a stream has worked, only an unanswered request starts an attempt. So UDP comes first after an outage.
         // So it does at an unverified address, whose requests are limited.
@@ -145,7 +190,7 @@ impl Path {
     ) -> &'a mut [u8] {
         self.stream.take_if(|_| !reachability.is_blocked(self.operator));
         self.attempt_time = self.attempt_time.min(now + RESPONSE_TIMEOUT);
-        self.has_new_request = true;
+        (self.has_new_request, self.renewal.request_time) = (true, Some(now));
         self.resolution_time = self.resolution_time.min(now + RESOLUTION_TIMEOUT);
         let Some(open) = &mut self.stream else { return udp_buffer };
         open.udp_probe.write_tick(udp_buffer, datagram_size);
