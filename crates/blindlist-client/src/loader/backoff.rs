@@ -46,12 +46,14 @@ pub(super) struct BackoffTable {
     pub failure_count: u64,
     /// What failed transfers from a URL have received in vain. The loader moves it to its [total](super::waste).
     pub new_wasted_bytes: u64,
+    /// The size of the completed snapshots from a URL. The loader counts them as waste unless it installs them.
+    pub new_snapshot_bytes: u64,
 }
 
 impl BackoffTable {
     pub fn new(location: &str) -> Self {
         let byte_rate = if is_url(location) { RETRY_BYTE_RATE } else { LOCAL_RETRY_BYTE_RATE };
-        Self { files: BTreeMap::new(), byte_rate, failure_count: 0, new_wasted_bytes: 0 }
+        Self { files: BTreeMap::new(), byte_rate, failure_count: 0, new_wasted_bytes: 0, new_snapshot_bytes: 0 }
     }
 
     pub fn get_file(&self, file: FileId) -> Option<&FileBackoff> {
@@ -73,8 +75,10 @@ impl BackoffTable {
         if self.files.len() >= MAX_FILE_COUNT {
             self.files.retain(|_, backoff| backoff.retry_time >= now.time);
         }
-        if self.byte_rate == RETRY_BYTE_RATE && error.fault != DownloadFault::BudgetExhausted {
-            self.new_wasted_bytes += transfer.received_bytes.saturating_sub(transfer.verified_bytes);
+        if self.byte_rate == RETRY_BYTE_RATE {
+            let is_snapshot = error.fault == DownloadFault::BudgetExhausted;
+            let total = if is_snapshot { &mut self.new_snapshot_bytes } else { &mut self.new_wasted_bytes };
+            *total += transfer.received_bytes.saturating_sub(transfer.verified_bytes);
         }
         let last_error = DownloadError::new(error.fault, error);
         let backoff = self.files.entry(file).or_insert_with(|| FileBackoff {

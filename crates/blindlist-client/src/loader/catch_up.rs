@@ -32,6 +32,8 @@ pub(super) struct DownloadTarget {
     pub served_number: Option<u64>,
     /// A served version whose digest the client knows.
     pub served_id: Option<VersionId>,
+    /// The newest version that any responding operator lists.
+    pub listed_number: Option<u64>,
     /// Whether the links may learn `served_number` soon. Deltas are then fetched, but not applied: they could lead
     /// past the served version.
     pub is_listing_expected: bool,
@@ -79,8 +81,8 @@ pub(super) enum StepOutcome {
 pub(super) struct CatchUp {
     /// The result of the last step, which the client may not have adopted.
     pub newest: Option<VersionedFilter>,
-    /// The pointer of a step that awaits the listing.
-    pub pointer: Option<FilterPointer>,
+    /// The pointer of a step that awaits the listing, and its time by the publisher's clock.
+    pub pointer: Option<(FilterPointer, Now)>,
     /// Whether the pointer of the last step was old, so that another source may have a newer one.
     pub is_pointer_old: bool,
     /// A prefilter to which authentic deltas did not apply.
@@ -121,7 +123,7 @@ impl CatchUp {
                 return Err(DownloadError::new(DownloadFault::Outdated, cause));
             }
             _ if target.is_listing_expected => {
-                self.pointer = Some(pointer.clone());
+                self.pointer = Some((pointer.clone(), now));
                 return Ok(StepOutcome::AwaitingListing);
             }
             Some(StepPlan::Deltas(start, batch)) => apply_deltas(download, &start, &batch).inspect_err(|_| {
@@ -253,10 +255,9 @@ fn is_number_binding(download: &Download<'_>, filter: &VersionedFilter) -> bool 
 }
 
 pub(super) fn is_pointer_old(pointer: &FilterPointer, target: &DownloadTarget, now: Now) -> bool {
-    match target.served_number {
-        Some(served) => served > pointer.version.number + MAX_LIVE_VERSIONS as u64,
-        None => now.unix_seconds > pointer.get_issue_time().saturating_add(MAX_POINTER_AGE_SECONDS),
-    }
+    let is_behind = |number: u64| number > pointer.version.number + MAX_LIVE_VERSIONS as u64;
+    let is_aged = now.unix_seconds > pointer.get_issue_time().saturating_add(MAX_POINTER_AGE_SECONDS);
+    target.served_number.map_or(is_aged && target.listed_number.is_none_or(is_behind), is_behind)
 }
 
 /// Returns the version to catch up to.

@@ -10,8 +10,8 @@ use serde::de::DeserializeOwned;
 
 use super::backoff::{BackoffTable, Transfer};
 use crate::prefilter::{
-    DownloadError, DownloadFault, FetchRequest, Fetcher, FilterContents, ResponseReader, Snapshot, SnapshotOutput,
-    VersionedFilter,
+    DownloadError, DownloadFault, FetchRequest, Fetcher, FilterContents, RateMeter, ResponseReader, Snapshot,
+    SnapshotOutput, VersionedFilter,
 };
 use crate::shared::ClientState;
 
@@ -67,6 +67,7 @@ pub(super) struct Download<'a> {
     pub progress: &'a mut Progress,
     pub partials: &'a mut PartialSnapshots,
     pub is_cancelled: &'a dyn Fn() -> bool,
+    pub meter: RateMeter,
 }
 
 impl Download<'_> {
@@ -108,6 +109,7 @@ impl Download<'_> {
     ) -> Result<(), DownloadError> {
         files.retain(|(_, file)| !get_cache(self.progress).contains_key(file));
         files.iter().try_for_each(|(_, file)| self.check_backoff(*file))?;
+        self.meter.expect_bytes(files.iter().map(|(_, file)| file.size).sum());
         let (mut files, mut running, mut result) = (files.into_iter(), VecDeque::new(), Ok(()));
         let max_count = if self.progress.has_stalled { 1 } else { MAX_PARALLEL_REQUESTS };
         loop {
@@ -193,6 +195,7 @@ impl Download<'_> {
             return Ok(());
         }
         partial.output.seek(SeekFrom::Start(offset)).map_err(DownloadError::new_invalid)?;
+        self.meter.expect_bytes(size - offset);
         let range = (requested_size < size).then_some(offset..offset + requested_size);
         let reader = self.start_request(&entry.get_name(), size, range);
         let result = requested.iter().try_for_each(|&chunk| {
@@ -231,7 +234,7 @@ impl Download<'_> {
     }
 
     fn read_verified_bytes(&self, reader: &ResponseReader, expected: FileId) -> Result<Vec<u8>, DownloadError> {
-        let bytes = reader.read_bytes(expected.size, self.is_cancelled)?;
+        let bytes = reader.read_metered_bytes(expected.size, self.is_cancelled, &self.meter)?;
         match FileId::compute(&bytes) {
             actual if actual == expected => Ok(bytes),
             actual => {

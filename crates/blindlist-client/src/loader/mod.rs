@@ -5,14 +5,16 @@
 //! | Situation | What the client does |
 //! |---|---|
 //! | A source fails, or sends under 8 KiB in 10 s | Tries the next source. After the last one it backs off, up to between 30 and 90 s |
+//! | A source would need over a quarter of the freshness bound | Tries the next source. Once it has left a source for that reason, it leaves it again only for one that was twice as fast |
 //! | `Retry-After` | Leaves that source alone for one to two times the value, of which an hour counts |
 //! | An interrupted or corrupt snapshot | Resumes at the first unverified chunk: at any source, on a new network or after a restart |
 //! | No prefilter, a damaged one, or one that no delta follows | Fetches a snapshot |
+//! | A step ends short of the target | Installs its prefilter if that is newer, and the held one no longer answers |
 //! | A file fails | Tries it once more, and then the cheapest route without it. The file waits for the next round, and for a second per KiB that its failures have wasted |
 //! | A named delta is missing or invalid for ten minutes, or the deltas cost more than half a snapshot | Fetches a snapshot whose route avoids it, at most once a day. Without links, a prefilter that is a day behind does not wait for the ten minutes |
 //! | The pointer lacks a served version whose delta exceeds the lane, after half the freshness bound | Fetches the delta that the publisher wrote before it proposed that version |
 //! | A change of network | Cancels the download, forgets its connections, backoff and unapplied deltas, and continues |
-//! | A pointer that is more than eight versions behind the operators or, without them, an hour old | Advances only to a multiple of 256, so that a mirror cannot leave one device at a version of its own, and tries the next source |
+//! | A pointer that is more than eight versions behind the operators and, without a served version, an hour old by the publisher's clock | Advances only to a multiple of 256, so that a mirror cannot leave one device at a version of its own, and tries the next source |
 //! | Without links, a source has nothing newer | Tries the next source. If all pointers are old, the update fails and is retried |
 //! | One operator is silent, or no version is served and the prefilter is older than the freshness bound | Follows the newest pointer of all sources, every quarter to three quarters of that bound |
 //! | Failed downloads have wasted over 128 MiB, less 1 KiB a second, since the prefilter was last current | After the next start or change of network, requests nothing until the excess has drained, or for a day |
@@ -42,7 +44,9 @@ use self::directories::DirectoryPoll;
 use self::download::{Download, PartialSnapshots, Progress};
 use self::waste::WasteTotal;
 use crate::Checker;
-use crate::prefilter::{ClockSkew, DownloadError, DownloadFault, Fetcher, VerifiedFilterFile, VersionedFilter};
+use crate::prefilter::{
+    ClockSkew, DownloadError, DownloadFault, Fetcher, RateMeter, VerifiedFilterFile, VersionedFilter,
+};
 use crate::shared::ClientState;
 
 const MIN_RETRY_INTERVAL: Duration = Duration::from_millis(250);
@@ -69,14 +73,20 @@ fn has_left_network(shared: &ClientState, is_interrupted: &AtomicBool) -> bool {
     is_interrupted.load(Ordering::Relaxed) || !shared.has_links && shared.has_network_change.load(Ordering::Relaxed)
 }
 
-/// Returns the pointer of `download`, and the time by the publisher's wall clock. `skew` is loaded if it is `None`.
+/// Returns the pointer of `download`, and the time by the publisher's wall clock.
+///
+/// With links only served versions correct the clock, so that no mirror can. Without, `skew` is loaded if it is `None`.
 fn fetch_dated_pointer(
     download: &mut Download<'_>,
     skew: &mut Option<ClockSkew>,
+    has_links: bool,
     read_clock: &dyn Fn() -> Now,
 ) -> Result<(FilterPointer, Now), DownloadError> {
     let pointer = download.fetch_pointer(read_clock())?;
     let (store, issue_time, now) = (&download.shared.store, pointer.get_issue_time(), read_clock());
+    if has_links {
+        return Ok((pointer, skew.as_mut().map_or(now, |skew| skew.correct_clock(now))));
+    }
     let skew = skew.get_or_insert_with(|| store.load_clock_skew().unwrap_or_default());
     let unix_seconds = issue_time.saturating_add(skew.estimate_age(download.location, issue_time, now));
     store.save_clock_skew(skew);
@@ -93,6 +103,8 @@ struct Source {
     /// The end of its `Retry-After`.
     available_time: Time,
     backoff: BackoffTable,
+    /// The bytes a second at which the client has left it, unless it has failed or the catch-up has ended since.
+    slow_rate: Option<u64>,
 }
 
 fn sum_verified_bytes(partials: &PartialSnapshots) -> u64 {
@@ -106,6 +118,7 @@ fn create_sources(locations: &[String]) -> Vec<Source> {
             location: location.clone(),
             available_time: Time(0),
             backoff: BackoffTable::new(location),
+            slow_rate: None,
         })
         .collect()
 }
@@ -126,7 +139,7 @@ pub struct FilterLoader {
     /// `None` until it has been read from the store.
     waste: Option<WasteTotal>,
     directory_poll: DirectoryPoll,
-    /// `None` until it has been read from the store.
+    /// With links, `None` until they have served a version. Without, until it has been read from the store.
     clock_skew: Option<ClockSkew>,
     /// Whether the last step of a client without links completed with a prefilter that is known to be behind.
     is_outdated: bool,
@@ -135,6 +148,8 @@ pub struct FilterLoader {
     partials: PartialSnapshots,
     /// The client's prefilter version when the backoff began.
     filter_number: Option<u64>,
+    /// When the loader first saw that version.
+    filter_time: Time,
     retry_time: Time,
     retry_interval: Duration,
     listing_deadline: Option<Time>,
@@ -161,6 +176,7 @@ impl FilterLoader {
             progress: Progress::default(),
             partials: PartialSnapshots::new(),
             filter_number: None,
+            filter_time: Time(0),
             retry_time: Time(0),
             retry_interval: MIN_RETRY_INTERVAL,
             listing_deadline: None,
@@ -193,7 +209,8 @@ impl FilterLoader {
                 self.has_links && target.served_number.is_none() && now.time < listing_deadline;
             let poll_interval = shared.trust.link_profile().freshness() / 2;
             let filter_number = target.filter.as_ref().map(VersionedFilter::get_number);
-            self.record_filter_number(filter_number);
+            self.record_filter_number(filter_number, now.time);
+            self.record_served_version(checker, now);
             if !is_needed {
                 // The client needs nothing while it adopts the result of a step, but may need the next one afterwards.
                 if !lock(&shared.view).is_filter_updating()
@@ -220,19 +237,9 @@ impl FilterLoader {
                 return now.time;
             }
             let now = read_clock();
-            let held_number = get_held_number(checker, target.served_number, self.has_links);
-            let is_older = |filter: &VersionedFilter| Some(filter.get_number()) < held_number;
-            if let Ok(StepOutcome::Complete(filter)) = &result
-                && !is_older(filter)
-                && target.filter.as_ref().is_none_or(|current| self.may_replace(shared, current, filter))
-            {
-                self.install_filter(shared, filter.clone().into(), &read_clock);
-            }
+            self.keep_outcome(checker, &target, result.as_ref().ok(), &read_clock);
             match result {
-                Ok(StepOutcome::AwaitingListing) => {}
-                // It could replace a prefilter that still answers.
-                Ok(StepOutcome::Advanced(filter)) if target.filter.is_some() || is_older(&filter) => {}
-                Ok(StepOutcome::Advanced(filter)) => self.install_filter(shared, filter.into(), &read_clock),
+                Ok(StepOutcome::AwaitingListing | StepOutcome::Advanced(_)) => {}
                 Ok(StepOutcome::Complete(_)) if self.is_outdated => {
                     let error = DownloadError::new(DownloadFault::Outdated, "no source has a current pointer");
                     self.record_failure(checker, now, &error);
@@ -248,6 +255,37 @@ impl FilterLoader {
                 Err(_) if has_left_network(shared, &self.is_interrupted) => {}
                 Err(error) => self.record_failure(checker, now, &error),
             }
+        }
+    }
+
+    /// Installs the prefilter of a step, or else counts the snapshots that the step has downloaded as waste.
+    fn keep_outcome(
+        &mut self,
+        checker: &Checker,
+        target: &DownloadTarget,
+        outcome: Option<&StepOutcome>,
+        read_clock: &dyn Fn() -> Now,
+    ) {
+        let (shared, now) = (checker.get_shared(), read_clock());
+        let held_number = get_held_number(checker, target.served_number, self.has_links);
+        let is_answering = lock(&shared.view).get_fresh_filter_number(now.time).is_some();
+        let new_filter = match (outcome, &target.filter) {
+            (Some(StepOutcome::Complete(filter) | StepOutcome::Advanced(filter)), None) => Some(filter),
+            (Some(StepOutcome::Complete(filter)), Some(current)) => {
+                self.may_replace(shared, current, filter).then_some(filter)
+            }
+            // A step short of the target replaces only a prefilter that no longer answers.
+            (Some(StepOutcome::Advanced(filter)), Some(current)) => {
+                let is_newer = filter.version.manifest().is_newer_than(current.version.manifest());
+                (is_newer && !is_answering).then_some(filter)
+            }
+            _ => None,
+        };
+        let snapshot_bytes =
+            self.sources.iter_mut().map(|source| std::mem::take(&mut source.backoff.new_snapshot_bytes)).sum();
+        match new_filter.filter(|filter| Some(filter.get_number()) >= held_number) {
+            Some(filter) => self.install_filter(shared, filter.clone().into(), read_clock),
+            None => self.waste.iter_mut().for_each(|waste| waste.add_bytes(&*shared.store, now, snapshot_bytes)),
         }
     }
 
@@ -276,9 +314,18 @@ impl FilterLoader {
     }
 
     /// Ends the backoff if the client's prefilter has changed.
-    fn record_filter_number(&mut self, filter_number: Option<u64>) {
+    fn record_filter_number(&mut self, filter_number: Option<u64>, now: Time) {
         if std::mem::replace(&mut self.filter_number, filter_number) != filter_number {
             (self.retry_time, self.retry_interval) = (Time(0), MIN_RETRY_INTERVAL);
+            self.filter_time = now;
+        }
+    }
+
+    /// Dates later pointers by the fresh version of the links, if they have one.
+    fn record_served_version(&mut self, checker: &Checker, now: Now) {
+        let status = checker.get_status(now);
+        if let Some(issue_time) = status.version.and(status.issue_time) {
+            self.clock_skew.get_or_insert_default().record_issue_time(issue_time, now);
         }
     }
 
@@ -328,9 +375,11 @@ impl FilterLoader {
             now.time >= self.poll_time && !status.needs_filter_file && lock(&shared.state).is_operator_silent;
         let version = status.version.filter(|_| !is_cut_off);
         let (served_number, served_id) = (version.and(status.served_version), version.and(view.get_version_id()));
-        let freshness_seconds = shared.trust.link_profile().freshness().as_secs();
+        let freshness = shared.trust.link_profile().freshness();
+        // A wrong wall clock can only make the client poll sooner.
         let is_stale = filter.is_some_and(|filter| {
-            now.unix_seconds.saturating_sub(filter.version.manifest().issue_time) > freshness_seconds
+            now.unix_seconds.abs_diff(filter.version.manifest().issue_time) > freshness.as_secs()
+                || self.filter_number == Some(filter.get_number()) && now.time - self.filter_time > freshness
         });
         let follows_pointer =
             served_number.is_none() && now.time >= self.poll_time && (is_stale || is_cut_off || !self.has_links);
@@ -339,6 +388,7 @@ impl FilterLoader {
             held_number: get_held_number(checker, served_number, self.has_links),
             served_number,
             served_id,
+            listed_number: status.operator_versions.into_iter().flatten().max(),
             is_listing_expected: false,
             has_links: self.has_links,
         };
@@ -361,6 +411,9 @@ impl FilterLoader {
         };
         let wasted_bytes =
             self.sources.iter_mut().map(|source| std::mem::take(&mut source.backoff.new_wasted_bytes)).sum();
+        if matches!(result, Ok(StepOutcome::Complete(_))) {
+            self.sources.iter_mut().for_each(|source| source.slow_rate = None);
+        }
         match result {
             Ok(StepOutcome::Complete(_)) if !self.is_outdated => waste.clear(store),
             _ => waste.add_bytes(store, read_clock(), wasted_bytes),
@@ -390,6 +443,7 @@ impl FilterLoader {
         // A source returns to the queue, with its pointer, when a file has failed and another route may remain.
         let mut queue = VecDeque::from_iter((0..self.sources.len()).map(|index| (index, None)));
         while let Some((index, pointer)) = queue.pop_front() {
+            let sufficient_rate = self.get_sufficient_rate(index, read_clock().time);
             let source = &mut self.sources[index];
             if read_clock().time < source.available_time || is_cancelled() {
                 continue;
@@ -404,11 +458,11 @@ impl FilterLoader {
                 progress: &mut self.progress,
                 partials: &mut self.partials,
                 is_cancelled: &is_cancelled,
+                meter: RateMeter::new(sufficient_rate, shared.trust.link_profile().freshness() / 4),
             };
-            let pointer = match pointer.or(self.catch_up.pointer.take().map(|pointer| (pointer, round_start))) {
+            let pointer = match pointer.or(self.catch_up.pointer.take()) {
                 Some(pointer) => Ok(pointer),
-                None if self.has_links => download.fetch_pointer(read_clock()).map(|pointer| (pointer, read_clock())),
-                None => fetch_dated_pointer(&mut download, &mut self.clock_skew, read_clock),
+                None => fetch_dated_pointer(&mut download, &mut self.clock_skew, self.has_links, read_clock),
             };
             let mut age_seconds = 0;
             let result = pointer.and_then(|(pointer, now)| {
@@ -421,6 +475,9 @@ impl FilterLoader {
                 }
                 result
             });
+            if result.is_err() {
+                source.slow_rate = download.meter.get_slow_rate();
+            }
             if sum_verified_bytes(&self.partials) > verified_bytes {
                 self.retry_interval = MIN_RETRY_INTERVAL;
             }
@@ -447,6 +504,19 @@ impl FilterLoader {
             let error = errors.into_values().next();
             error.unwrap_or_else(|| DownloadError::new(DownloadFault::Deferred, "every source has sent Retry-After"))
         })
+    }
+
+    /// Returns the bytes a second below which the client may leave the source `index` for another.
+    ///
+    /// It halves with every return to a source, so a client whose own link is slow soon stays with one.
+    fn get_sufficient_rate(&self, index: usize, now: Time) -> u64 {
+        let others =
+            self.sources.iter().enumerate().filter(|&(other, source)| other != index && now >= source.available_time);
+        let rates = others.map(|(_, other)| match self.sources[index].slow_rate {
+            Some(_) => other.slow_rate.unwrap_or(0) / 2,
+            None => u64::MAX,
+        });
+        rates.max().unwrap_or(0)
     }
 
     fn follow_retry_after(&mut self, source_index: usize, error: &DownloadError, now: Time) {

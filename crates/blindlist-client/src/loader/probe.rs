@@ -34,6 +34,7 @@ impl FilterLoader {
                 progress: &mut Default::default(),
                 partials: &mut Default::default(),
                 is_cancelled: &|| shared.is_stopped(),
+                meter: Default::default(),
             };
             let pointer = download.fetch_pointer(now)?;
             let entry = pointer.snapshots.last().filter(|_| !is_pointer_old(&pointer, &target, now));

@@ -21,7 +21,8 @@ impl Download<'_> {
             return None;
         }
         let reader = self.start_request(&name, max_size, None);
-        let contents = reader.read_bytes(max_size, self.is_cancelled).ok();
+        self.meter.expect_bytes(max_size);
+        let contents = reader.read_metered_bytes(max_size, self.is_cancelled, &self.meter).ok();
         let filter = contents.and_then(|contents| self.apply_staged_delta(start, version, &contents));
         if filter.is_none() {
             self.record_failure(file, &DownloadError::new_invalid(name), reader.get_received_size());

@@ -1,6 +1,6 @@
-//! How far the wall clock of a client without links is ahead of the publisher's.
+//! How far the wall clock of a client is ahead of the publisher's.
 //!
-//! To such a client, a clock that is ahead makes every pointer look old. No pointer has a negative age, so the lowest
+//! Without a served version, a clock that is ahead makes every pointer look old. No pointer has a negative age, so the lowest
 //! apparent age is an upper bound of the skew. A mirror that replays old pointers cannot raise it.
 
 use std::collections::BTreeMap;
@@ -30,17 +30,32 @@ impl ClockSkew {
         self.clock_offset = None;
     }
 
+    /// Returns `now` by the publisher's clock. Every recorded issue time must be that of a served version.
+    pub fn correct_clock(&mut self, now: Now) -> Now {
+        self.follow_clock_step(now);
+        Now { unix_seconds: now.unix_seconds.saturating_sub(self.min_age.unwrap_or(0).max(0) as u64), ..now }
+    }
+
     /// Records the pointer of `location` with `issue_time`, and returns its age in seconds by the publisher's clock.
     pub fn estimate_age(&mut self, location: &str, issue_time: u64, now: Now) -> u64 {
-        let offset = now.unix_seconds as i64 - (now.time.0 / 1_000_000_000) as i64;
-        let step = self.clock_offset.replace(offset).map(|previous| offset - previous);
-        let step = step.filter(|step| step.abs() >= MIN_STEP_SECONDS).unwrap_or(0);
-        let age = now.unix_seconds.saturating_sub(issue_time) as i64;
-        let min_age =
-            *self.min_age.insert(self.min_age.map_or(age, |min_age| min_age.saturating_add(step).clamp(0, age)));
+        let (age, min_age) = self.record_issue_time(issue_time, now);
         self.is_confirmed = self.is_confirmed
             || issue_time > *self.first_issue_times.entry(Digest::compute(location.as_bytes())).or_insert(issue_time);
         (age - if self.is_confirmed { min_age } else { 0 }) as u64
+    }
+
+    /// Returns the apparent age of `issue_time`, and the lowest one.
+    pub fn record_issue_time(&mut self, issue_time: u64, now: Now) -> (i64, i64) {
+        self.follow_clock_step(now);
+        let age = now.unix_seconds.saturating_sub(issue_time) as i64;
+        (age, *self.min_age.insert(self.min_age.map_or(age, |min_age| min_age.clamp(0, age))))
+    }
+
+    fn follow_clock_step(&mut self, now: Now) {
+        let offset = now.unix_seconds as i64 - (now.time.0 / 1_000_000_000) as i64;
+        let step = self.clock_offset.replace(offset).map(|previous| offset - previous);
+        let step = step.filter(|step| step.abs() >= MIN_STEP_SECONDS).unwrap_or(0);
+        self.min_age = self.min_age.map(|min_age| min_age.saturating_add(step));
     }
 }
 
@@ -84,6 +99,27 @@ mod tests {
             skew.clear_clock_offset();
             assert_eq!([7500, 7800, 8100].map(|elapsed| estimate_age(skew, elapsed, lead, age)), [7200; 3]);
         }
+    }
+
+    /// Bug 207: the test above shows why no rule can pass this one.
+    #[test]
+    #[should_panic(expected = "a current pointer counts as old")]
+    fn known_issue_207_clock_step_during_a_reboot_changes_no_age() {
+        let skew = &mut ClockSkew::default();
+        estimate_age(skew, 0, 0, 0);
+        skew.clear_clock_offset();
+        assert_eq!(estimate_age(skew, 300, 7200, 0), 0, "a current pointer counts as old");
+    }
+
+    #[test]
+    fn served_version_corrects_the_clock_also_after_a_step() {
+        let get_now =
+            |elapsed: u64, lead| Now { time: Time(elapsed * 1_000_000_000), unix_seconds: START + elapsed + lead };
+        let skew = &mut ClockSkew::default();
+        skew.record_issue_time(START, get_now(0, 7200));
+        let times =
+            [(100, 7200), (200, 0), (300, 9000)].map(|(elapsed, lead)| skew.correct_clock(get_now(elapsed, lead)));
+        assert_eq!(times.map(|now| now.unix_seconds - START), [100, 200, 300]);
     }
 
     #[test]

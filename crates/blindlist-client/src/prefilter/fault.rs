@@ -13,7 +13,7 @@ pub enum DownloadFault {
     Unreachable,
     /// The server's certificate is not trusted, or the TLS handshake has failed.
     Tls,
-    /// No byte has arrived within the timeout.
+    /// Too few bytes have arrived within the timeout.
     Stalled,
     /// The server has refused the request, for example with status 403.
     Rejected,

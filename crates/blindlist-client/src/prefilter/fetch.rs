@@ -8,7 +8,7 @@ use std::{fmt, io};
 
 use blindlist_runtime::{Disk, lock};
 
-use super::{DownloadError, DownloadFault};
+use super::{DownloadError, DownloadFault, RateMeter};
 
 /// A response fails if this passes without [`MIN_PROGRESS_BYTES`], so the slowest usable link has 6.6 kbit/s.
 pub(crate) const STALL_TIMEOUT: Duration = Duration::from_secs(10);
@@ -168,6 +168,16 @@ impl ResponseReader {
 
     /// Returns the next `size` bytes of the requested range, or fewer if the body ends first.
     pub fn read_bytes(&self, size: u64, is_cancelled: &dyn Fn() -> bool) -> Result<Vec<u8>, DownloadError> {
+        self.read_metered_bytes(size, is_cancelled, &RateMeter::default())
+    }
+
+    /// Like [`read_bytes`](Self::read_bytes), and fails if `meter` finds the source too slow.
+    pub fn read_metered_bytes(
+        &self,
+        size: u64,
+        is_cancelled: &dyn Fn() -> bool,
+        meter: &RateMeter,
+    ) -> Result<Vec<u8>, DownloadError> {
         let (mut bytes, mut idle_time) = (Vec::with_capacity(size as usize), Duration::ZERO);
         let mut progress_size = 0;
         loop {
@@ -186,12 +196,17 @@ impl ResponseReader {
                     let cause = format!("fewer than {MIN_PROGRESS_BYTES} bytes have arrived in {STALL_TIMEOUT:?}");
                     return Err(self.create_error(DownloadFault::Stalled, cause));
                 }
+                if let Some(byte_rate) = meter.record_wait(CANCEL_POLL_INTERVAL) {
+                    let cause = format!("only {byte_rate} bytes arrive in a second");
+                    return Err(self.create_error(DownloadFault::Stalled, cause));
+                }
                 continue;
             }
             (idle_time, progress_size) = (Duration::ZERO, state.received_size + MIN_PROGRESS_BYTES);
             let taken_size = missing_size.min(state.buffer.len());
             bytes.extend_from_slice(&state.buffer.make_contiguous()[..taken_size]);
             state.buffer.drain(..taken_size);
+            meter.record_bytes(taken_size as u64);
             self.pipe.changed.notify_all();
             match &state.outcome {
                 _ if taken_size == missing_size => return Ok(bytes),

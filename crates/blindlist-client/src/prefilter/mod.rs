@@ -4,9 +4,11 @@ mod clock_skew;
 mod fault;
 mod fetch;
 mod file;
+mod rate_meter;
 mod snapshot;
 mod store;
 
+pub(crate) use self::rate_meter::RateMeter;
 pub(crate) use clock_skew::ClockSkew;
 pub(crate) use fault::Faults;
 pub use fault::{DownloadError, DownloadFault, StorageFault};
