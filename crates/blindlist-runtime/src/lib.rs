@@ -58,7 +58,7 @@ pub use {
     allocator::fix_mmap_threshold,
     clock::read_clock,
     driver_state::{DriverCounters, PartitionSwitch},
-    page_cache::read_page_cache,
+    page_cache::PageCacheReader,
     priority::{
         lower_thread_priority, pin_thread_to_next_cpu, raise_thread_priority, restore_thread_priority,
         shorten_time_slice,

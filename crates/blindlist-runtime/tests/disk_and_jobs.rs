@@ -57,10 +57,11 @@ fn public_disk_lets_other_users_read_its_files_but_no_foreign_ones() {
 fn page_cache_read_fills_the_whole_buffer_or_fails() {
     let (mut file, mut buffer) = (tempfile::tempfile().unwrap(), [0; 4]);
     file.write_all(b"0123456789").unwrap();
-    match blindlist_runtime::read_page_cache(&file, 3, &mut buffer) {
+    let reader = blindlist_runtime::PageCacheReader::default();
+    match reader.read_page_cache(&file, 3, &mut buffer) {
         // Other systems have no such read, and neither has tmpfs. The CI job `tests/disk` uses a disk.
         Err(error) if error.kind() == ErrorKind::Unsupported || !cfg!(target_os = "linux") => {}
         result => assert_eq!((result.ok(), &buffer), (Some(()), b"3456")),
     }
-    blindlist_runtime::read_page_cache(&file, 7, &mut buffer).unwrap_err();
+    reader.read_page_cache(&file, 7, &mut buffer).unwrap_err();
 }

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use blindlist_protocol::FileId;
+use blindlist_runtime::PageCacheReader;
 use blindlist_table::SnapshotStorage;
 
 use crate::prefilter::{ClientStore, MemoryStore, Snapshot, SnapshotOutput};
@@ -28,11 +29,15 @@ impl Drop for SnapshotPath {
 
 /// Returns the snapshot in `file`. Without `path` the client neither logs nor removes it.
 pub(super) fn open_snapshot(file: File, path: Option<SnapshotPath>) -> Snapshot {
-    Snapshot { id: path.as_ref().map_or(0, |path| path.id), storage: Arc::new(SnapshotFile { file, _path: path }) }
+    Snapshot {
+        id: path.as_ref().map_or(0, |path| path.id),
+        storage: Arc::new(SnapshotFile { file, cache_reader: PageCacheReader::default(), _path: path }),
+    }
 }
 
 struct SnapshotFile {
     file: File,
+    cache_reader: PageCacheReader,
     _path: Option<SnapshotPath>,
 }
 
@@ -42,7 +47,7 @@ impl SnapshotStorage for SnapshotFile {
     }
 
     fn read_cached_bytes(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
-        blindlist_runtime::read_page_cache(&self.file, offset, buffer)
+        self.cache_reader.read_page_cache(&self.file, offset, buffer)
     }
 
     #[cfg(unix)]
