@@ -65,7 +65,7 @@ An importer whose own host never had `B`, or whose history is lost, cannot know 
 
 A publisher with `publisher_count = 2` was elected alone by stores with 3, which accept the other two as confirmers. Reports now carry the count, and both rules need it equal.
 The maximum of the counts is not enough: stores with 3 elect a publisher with 1, which then confirms itself to a store that restarts with 1. Equality holds for one change in any order.
-A leader that stays deposed and cut off through a change and its reversal is not covered, since no node that the restarted store hears has ever seen the other count.
+A leader that stays deposed and cut off through a change and its reversal is not covered, since no node that the restarted store hears has ever seen the other count. [The model confirms that](restart-waits.md#the-two-cases-without-an-argument).
 
 ## The model
 
@@ -89,7 +89,6 @@ version still waits for it, because P3 may rest on the publisher's copy. A stall
 - A dead store and a restarted one still wait for a leader that was established before the restart, and for its confirmers: both of two publishers, or two of three.
 - One of three publishers keeps leading, but cannot be elected after its restart.
 - Feeds with a `url` are downloaded into the data directory. While the leader's disk stalls they, and then all watched feeds, are not imported. A write at another publisher moves the leadership.
-- A command that has reached a leader which is then cut off waits until the cut ends, or for its timeout.
 - Each standby costs a table, and six padded lanes: 42 MB/s at 16 million records.
 - The takeover was not timed at 16 million records, at the 30 s tick, or at 85% load.
 

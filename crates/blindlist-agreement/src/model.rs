@@ -18,6 +18,7 @@ use super::*;
 
 /// The index of operator B among the modelled stores.
 const B: usize = STORE_COUNT;
+const AGREEMENT: &str = "receipts name one version";
 
 /// A rule that the model breaks by falsifying the input or the output of the agreement functions.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -44,6 +45,8 @@ struct Agreement {
     epoch_count: u64,
     /// Whether store 0 of A loses its disk.
     has_disk_loss: bool,
+    /// Whether the version is the first after a seed file, to which store 0 returns. It then need not wait for one store.
+    has_seed_file: bool,
     defect: Option<Defect>,
 }
 
@@ -176,8 +179,10 @@ impl Agreement {
             reports[B] = Some(create_report(State::default()));
         }
         let (view, store_id) = (create_view(reports), (Operator::A, index));
-        view.allows_serving(store_id).then_some(())?;
-        (view.allows_votes(store_id) || self.defect == Some(Defect::OtherOperatorSuffices)).then_some(())?;
+        let may_vote = view.allows_votes(store_id) || self.defect == Some(Defect::OtherOperatorSuffices);
+        (view.allows_serving(store_id) && may_vote
+            || self.has_seed_file && view.allows_restore_without_one_store(store_id))
+        .then_some(())?;
         (store.report.recovery, store.answers) = (Recovery::CaughtUp, Default::default());
         Some(())
     }
@@ -256,7 +261,7 @@ impl Model for Agreement {
 
     fn properties(&self) -> Vec<Property<Self>> {
         vec![
-            Property::always("receipts name one version", |_, system: &System| system.signed.len() <= 1),
+            Property::always(AGREEMENT, |_, system: &System| system.signed.len() <= 1),
             Property::always("a store holds what it has signed once it has caught up", |_, system: &System| {
                 let mut signers = system.stores.iter().filter(|store| store.has_signed);
                 signers.all(|Store { report, .. }| {
@@ -278,7 +283,7 @@ impl Model for Agreement {
 }
 
 const MALICIOUS_OPERATOR: Agreement =
-    Agreement { is_b_malicious: true, epoch_count: 2, has_disk_loss: true, defect: None };
+    Agreement { is_b_malicious: true, epoch_count: 2, has_disk_loss: true, has_seed_file: false, defect: None };
 
 fn check_model(model: Agreement) {
     let checker = model.checker().threads(2).spawn_dfs().join();
@@ -299,6 +304,19 @@ fn three_publishers_keep_agreement() {
 #[test]
 fn two_correct_operators_keep_agreement_through_a_disk_loss() {
     check_model(Agreement { is_b_malicious: false, ..MALICIOUS_OPERATOR });
+}
+
+#[test]
+fn start_without_one_store_keeps_agreement_through_a_return_to_the_seed_file_if_the_other_operator_is_correct() {
+    check_model(Agreement { is_b_malicious: false, has_seed_file: true, ..MALICIOUS_OPERATOR });
+}
+
+/// Store 0 has voted with the silent store. It cannot tell that from a start at which that store has never run.
+#[test]
+fn known_issue_start_without_one_store_trusts_the_other_operator_after_a_return_to_the_seed_file() {
+    let checker = Agreement { has_seed_file: true, ..MALICIOUS_OPERATOR }.checker();
+    let checker = checker.finish_when(HasDiscoveries::AllOf([AGREEMENT].into())).spawn_bfs().join();
+    println!("{:?}", checker.assert_any_discovery(AGREEMENT).into_actions());
 }
 
 #[test]

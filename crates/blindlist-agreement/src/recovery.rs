@@ -7,7 +7,8 @@
 //! | A store catches up from | This covers |
 //! |---|---|
 //! | Both other stores of its operator, with complete disks | The loss of one disk, and a restart of all stores |
-//! | Two stores of the other operator with complete disks, plus one store of its own or the leading publisher. The two must have caught up, unless the third or a confirmed leader has answered too | One dead store plus one restart, and the loss of all three disks |
+//! | Two stores of the other operator with complete disks, plus one store of its own or the leading publisher. The two must have caught up, unless the third has answered too | One dead store plus one restart, and the loss of all three disks |
+//! | A confirmed leader | Any restarts and disk losses while it runs, also without the other operator |
 //! | All five other stores | The first start, and a restore |
 //! | Four other stores, if all five have a seed file and the sixth stays silent. The store then votes too | The same with one dead store. Both operators have then lost more than one disk |
 //!
@@ -62,10 +63,10 @@ impl View {
             .map(|source| self.count_covered_stores(store, source, |report| report.recovery != Recovery::Incomplete));
         let [own_count, other_count] = [own, other].map(|source| self.count_covered_stores(store, source, |_| true));
         // Of two stores that have not both caught up, one may have an old disk and the other may have signed nothing.
-        let is_other_current = other_count == STORE_COUNT
-            || self.count_covered_stores(store, other, Report::is_caught_up) >= STORE_QUORUM
-            || self.covers_all_proposals(store);
+        let is_other_current =
+            other_count == STORE_COUNT || self.count_covered_stores(store, other, Report::is_caught_up) >= STORE_QUORUM;
         own_complete_count == STORE_COUNT - 1
+            || self.covers_all_proposals(store)
             || (other_complete_count >= STORE_QUORUM
                 && is_other_current
                 && (own_count > 0 || self.iter_covered_leaders(store).next().is_some()))

@@ -2,7 +2,8 @@
 //!
 //! Publisher 0 leads epoch 1, and may never learn that publisher 1 has drawn epoch 2. Store 0 of operator A restarts
 //! from an old disk, and any one publisher restarts and forgets everything. Operator B is malicious, and reports whatever
-//! lets a node proceed. The candidate, or store 0 after its restart, may have another `publisher_count`. A receiver keeps a report for any time, which covers loss, delay, partitions and crashes.
+//! lets a node proceed. The first leader, the candidate, or store 0 after its restart, may have another `publisher_count`.
+//! A receiver keeps a report for any time, which covers loss, delay, partitions and crashes.
 //!
 //! A node learns of epoch 2 only at the last moment at which that enables a step, because knowing it earlier only
 //! disables others. A node that has a quorum of reports acts at once, and other pairs are discarded. Runs in which the
@@ -41,7 +42,8 @@ enum Defect {
 #[derive(Clone, Copy)]
 struct Election {
     publisher_count: usize,
-    /// The `publisher_count` of the candidate, and that of store 0 after its restart.
+    /// The `publisher_count` of the first leader, that of the candidate, and that of store 0 after its restart.
+    leader_count: u8,
     candidate_count: u8,
     restarted_store_count: u8,
     defect: Option<Defect>,
@@ -123,14 +125,24 @@ impl Election {
     fn new(publisher_count: u8, defect: Option<Defect>) -> Self {
         Self {
             publisher_count: publisher_count.into(),
+            leader_count: publisher_count,
             candidate_count: publisher_count,
             restarted_store_count: publisher_count,
             defect,
         }
     }
 
+    fn find_counterexample(self) -> Option<Vec<Action>> {
+        let checker = self.checker().finish_when(HasDiscoveries::AnyFailures).threads(2).spawn_dfs().join();
+        checker.discovery(SAFETY).map(|path| path.into_actions())
+    }
+
     fn get_publisher_count(&self, publisher: usize) -> u8 {
-        if publisher == CANDIDATE { self.candidate_count } else { self.publisher_count as u8 }
+        match publisher {
+            0 => self.leader_count,
+            CANDIDATE => self.candidate_count,
+            _ => self.publisher_count as u8,
+        }
     }
 
     /// Returns `report` of a sender with `sender_count` publishers, as a node with `receiver_count` reads it.
@@ -216,7 +228,9 @@ impl Election {
             Some(Defect::IgnoresKnownEpoch) => view.publishers.iter_mut().for_each(|report| report.known_epoch = 0),
             _ => {}
         }
-        view.allows_votes((Operator::A, 0)).then_some(())?;
+        // No report of B is needed, and none could allow more.
+        view.stores[Operator::B.index()] = Default::default();
+        (view.allows_serving((Operator::A, 0)) && view.allows_votes((Operator::A, 0))).then_some(())?;
         system.has_recovered_from_publishers = !system.covered_peers[1] && system.heard_publishers[2].is_none();
         system.stores[0].report.recovery = Recovery::CaughtUp;
         (system.covered_peers, system.heard_publishers) = Default::default();
@@ -261,7 +275,7 @@ impl Model for Election {
             }
             actions.extend((system.is_disk_lost && index > 0).then_some(Action::HearPeer { peer: index }));
         }
-        for publisher in 0..self.publisher_count {
+        for publisher in 0..self.publisher_count.max(self.leader_count.into()) {
             if system.restart.is_none() {
                 let restart_publisher = |has_endorsed| Action::RestartPublisher { publisher, has_endorsed };
                 actions.extend([false, system.has_fence].map(restart_publisher));
@@ -384,16 +398,33 @@ fn takeover_keeps_agreement_through_a_disk_loss_and_a_publisher_restart() {
 fn mixed_publisher_counts_lose_a_version_only_if_they_are_ignored() {
     for (publisher_count, candidate_count, restarted_store_count) in [(3, 2, 3), (3, 3, 1), (2, 2, 1)] {
         for defect in [None, Some(Defect::IgnoresPublisherCount)] {
-            let checker = Election { publisher_count, candidate_count, restarted_store_count, defect }.checker();
-            let path = checker.finish_when(HasDiscoveries::AnyFailures).threads(2).spawn_dfs().join().discovery(SAFETY);
+            let model = Election { candidate_count, restarted_store_count, ..Election::new(publisher_count, defect) };
+            let path = model.find_counterexample();
             let counts = (publisher_count, candidate_count, restarted_store_count);
-            assert_eq!(
-                path.is_some(),
-                defect.is_some(),
-                "counts={counts:?}: {:?}",
-                path.map(|path| path.into_actions())
-            );
+            assert_eq!(path.is_some(), defect.is_some(), "counts={counts:?}: {path:?}");
         }
+    }
+}
+
+/// The first leader misses a change of `publisher_count` and the election that follows. Store 0 then restarts from an
+/// old disk with `restarted_store_count`.
+fn find_loss_after_count_change(leader_count: u8, changed_count: u8, restarted_store_count: u8) -> Option<Vec<Action>> {
+    Election { leader_count, restarted_store_count, ..Election::new(changed_count, None) }.find_counterexample()
+}
+
+#[test]
+fn leader_that_outlives_one_change_of_publisher_count_loses_no_version() {
+    for (leader_count, changed_count) in [(1, 2), (3, 2)] {
+        assert_eq!(find_loss_after_count_change(leader_count, changed_count, changed_count), None);
+    }
+}
+
+/// The restarted store hears only nodes that have never seen the other count.
+#[test]
+fn known_issue_leader_that_outlives_a_change_of_publisher_count_is_confirmed_after_its_reversal() {
+    for (leader_count, changed_count) in [(1, 2), (3, 2)] {
+        let path = find_loss_after_count_change(leader_count, changed_count, leader_count);
+        println!("{:?}", path.expect("the model has a counterexample"));
     }
 }
 
@@ -424,9 +455,8 @@ fn each_removed_rule_loses_a_version() {
     for defect in
         [LeaderSuffices, NoElectors, AnyProcessElects, NoSynchronization, AnyStoreSynchronizes, IgnoresKnownEpoch]
     {
-        let checker = Election::new(3, Some(defect)).checker();
-        let path = checker.finish_when(HasDiscoveries::AnyFailures).spawn_dfs().join().discovery(SAFETY);
+        let path = Election::new(3, Some(defect)).find_counterexample();
         let path = path.unwrap_or_else(|| panic!("the model has no counterexample for {defect:?}"));
-        println!("{defect:?}: {:?}", path.into_actions());
+        println!("{defect:?}: {path:?}");
     }
 }

@@ -5,6 +5,7 @@ use blindlist_runtime::simulation::HostId;
 use blindlist_runtime::{Random, SeededRandom};
 
 use crate::cluster::*;
+use crate::election::start_with_standbys;
 
 fn count_vouching(cluster: &Cluster, hosts: [HostId; 3]) -> usize {
     hosts.into_iter().filter(|&host| cluster.get_status(host).is_some_and(|status| status.is_vouching)).count()
@@ -74,4 +75,24 @@ fn single_restarts_keep_a_quorum_while_a_successor_stays_staged() {
         cluster.run_for(60 * SECOND);
     }
     assert_eq!([A, B].map(|hosts| count_vouching(&cluster, hosts)), [3, 3]);
+}
+
+#[test]
+fn confirmed_leader_recovers_a_store_beside_a_dead_one_without_help_from_the_other_operator() {
+    for (publisher_count, is_partitioned) in [(1, true), (3, true), (1, false), (3, false)] {
+        let mut cluster = start_with_standbys(publisher_count, 3);
+        cluster.crash_hosts(&[A[2], B[2]]);
+        cluster.publish_versions(2);
+        if is_partitioned {
+            cluster.world.partition_both_ways(&A, &B);
+            cluster.restart_hosts(&[A[0]]);
+        } else {
+            cluster.wipe_hosts(&[A[0], B[0]]);
+        }
+        cluster.publish_versions(1);
+        cluster.wait_until("two stores of each operator vouch", |cluster| {
+            [A, B].map(|hosts| count_vouching(cluster, hosts)) == [2, 2]
+        });
+        cluster.check_history(&[A[0], A[1], B[0], B[1]]);
+    }
 }
