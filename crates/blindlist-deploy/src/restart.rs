@@ -25,6 +25,7 @@ struct FrontendView {
     lease_capacity: usize,
     lease_timeout: Duration,
     unusable_workers: Vec<usize>,
+    silent_stores: Vec<usize>,
 }
 
 /// What a node reported. A node that did not respond has the default.
@@ -45,6 +46,10 @@ struct NodeView {
     voting_peers: BTreeSet<NodeId>,
     /// Whether a store hears a leader or a quorum of the other operator, without which it learns of no proposal.
     hears_other_party: bool,
+    /// The frontends that a store hears.
+    heard_frontend_count: usize,
+    /// The stores that a worker hears.
+    heard_store_count: usize,
     /// Whether a publisher can neither lead nor confirm a leader.
     is_unsynchronized: bool,
     /// The versions that a worker holds or a frontend serves.
@@ -76,9 +81,13 @@ impl NodeView {
                     lease_capacity: report.lease_capacity as usize,
                     lease_timeout: report.link_profile.get_lease_timeout(),
                     unusable_workers: report.unusable_workers.clone(),
+                    silent_stores: report.silent_stores.clone(),
                 });
             }
-            RoleReport::Worker(report) => view.versions = report.held_versions.iter().copied().collect(),
+            RoleReport::Worker(report) => {
+                view.versions = report.held_versions.iter().copied().collect();
+                view.heard_store_count = report.responsive_store_count;
+            }
             // A store that lacks a saved version, as on a full disk, cannot stage the next one.
             RoleReport::Store(status) => {
                 view.is_voter = status.is_voter && status.replica.versions_behind == 0;
@@ -86,6 +95,7 @@ impl NodeView {
                 let mut publishers = peers.filter(|peer| peer.node.role == Role::Publisher);
                 view.hears_other_party = publishers.any(|peer| peer.is_caught_up)
                     || view.voting_peers.iter().filter(|peer| Some(peer.party) != own_party).count() >= STORE_QUORUM;
+                view.heard_frontend_count = status.responsive_frontend_count;
                 view.oldest_version = status.replica.oldest_version;
                 view.is_history_complete = status.replica.is_history_complete;
                 view.is_backfilling = status.replica.is_backfilling;
@@ -145,7 +155,7 @@ impl RestartChecker {
                 Some(format!("{node} cannot start again until a renewed delegation is installed"))
             }
             Role::Publisher => self.check_publisher(node),
-            Role::Store => self.check_store(node, stopping),
+            Role::Store => self.check_store(node, stopping).or_else(|| self.check_cell_links(node, stopping)),
             Role::Worker => self.check_worker(node, stopping),
             Role::Frontend if self.nodes.get(&node).is_some_and(NodeView::is_drained) => None,
             Role::Frontend if self.spec.generation.frontends_per_client == 1 => self.check_other_groups(node, stopping),
@@ -211,6 +221,32 @@ impl RestartChecker {
         (count < STORE_QUORUM).then(|| {
             format!("{node} would leave {count} stores with its retained versions; a quorum is {STORE_QUORUM}")
         })
+    }
+
+    /// A frontend needs the grants of both remaining stores, which answer its requests. A worker needs one store.
+    fn check_cell_links(&self, node: NodeId, stopping: &BTreeSet<NodeId>) -> Option<String> {
+        let iter_role = |role| self.iter_remaining((node, role), (0, usize::MAX), stopping);
+        let get_node = |role, index: usize| NodeId { role, index: index as u32, ..node };
+        let frontends = iter_role(Role::Frontend).filter(|(_, view)| view.health.is_ready && !view.is_drained());
+        let frontends = Vec::from_iter(frontends.filter_map(|(index, view)| Some((index, view.frontend.as_ref()?))));
+        for (store_index, view) in iter_role(Role::Store) {
+            let store = get_node(Role::Store, store_index);
+            if let Some(&(index, _)) = frontends.iter().find(|(_, view)| view.silent_stores.contains(&store_index)) {
+                return Some(format!(
+                    "{node} would leave {store}, which {} does not hear",
+                    get_node(Role::Frontend, index)
+                ));
+            }
+            let (actual, expected) = (view.heard_frontend_count, frontends.len());
+            if actual < expected {
+                return Some(format!(
+                    "{node} would leave {store}, which hears {actual} of {expected} serving frontends"
+                ));
+            }
+        }
+        let (index, _) =
+            iter_role(Role::Worker).find(|(_, view)| view.health.is_ready && view.heard_store_count == 1)?;
+        Some(format!("{node} may be the only store that {} hears", get_node(Role::Worker, index)))
     }
 
     fn check_worker(&self, node: NodeId, stopping: &BTreeSet<NodeId>) -> Option<String> {
@@ -332,6 +368,7 @@ mod tests {
             lease_capacity: 8,
             lease_timeout: spec.create_link_profile().get_lease_timeout(),
             unusable_workers: Vec::new(),
+            silent_stores: Vec::new(),
         };
         let counts = [(Role::Store, 3), (Role::Worker, 2 * spec.settings.get_worker_count()), (Role::Frontend, 4)];
         let nodes = counts.into_iter().flat_map(|(role, count)| {
@@ -347,6 +384,8 @@ mod tests {
                 is_backfilling: false,
                 voting_peers: list_stores(6),
                 hears_other_party: true,
+                heard_frontend_count: 4,
+                heard_store_count: 3,
                 is_unsynchronized: false,
                 versions: [4, 5].into(),
                 frontend: (role == Role::Frontend).then(|| frontend.clone()),
@@ -454,6 +493,20 @@ mod tests {
             apply_fault(checker.get_view("a-store-2"));
             assert!(checker.is_safe("a-store-2") && !checker.is_safe("a-store-0"), "fault {index}");
         }
+    }
+
+    #[test]
+    fn store_may_stop_only_if_the_others_reach_the_serving_cells() {
+        let mut checker = create_checker(Profile::Small);
+        checker.get_frontend("a-frontend-3").silent_stores = vec![2];
+        assert!(checker.is_safe("a-store-2") && !checker.is_safe("a-store-1"));
+        checker.get_frontend("a-frontend-3").directory.has_own_group = false;
+        checker.get_frontend("a-frontend-3").lease_count = 0;
+        assert!(checker.is_safe("a-store-1"));
+        checker.get_view("a-store-2").heard_frontend_count = 2;
+        assert!(checker.is_safe("a-store-2") && !checker.is_safe("a-store-1"));
+        checker.get_view("a-worker-0").heard_store_count = 1;
+        assert!(!checker.is_safe("a-store-2"));
     }
 
     #[test]

@@ -223,7 +223,12 @@ impl OperatorLinks {
 
     /// Returns how many stores were heard within the last ten control ticks.
     pub fn count_responsive_stores(&self, now: Now) -> usize {
+        STORE_COUNT - self.list_silent_stores(now).len()
+    }
+
+    /// Returns the indices of the stores that have not been heard within ten control ticks.
+    pub fn list_silent_stores(&self, now: Now) -> Vec<usize> {
         let timeout = 10 * self.control_schedule.get_interval();
-        (0..STORE_COUNT).filter(|&index| self.peers.get_silence(index, now) < timeout).count()
+        (0..STORE_COUNT).filter(|&index| self.peers.get_silence(index, now) >= timeout).collect()
     }
 }

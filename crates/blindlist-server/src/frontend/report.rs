@@ -127,6 +127,9 @@ pub struct FrontendReport {
     pub unscheduled_request_count: u64,
     /// The stores that were heard recently.
     pub responsive_store_count: usize,
+    /// The node indices of the others.
+    #[serde(default)]
+    pub silent_stores: Vec<usize>,
     /// Slots and frames.
     pub counters: FrontendCounters,
     /// Batch ticks that were skipped because the process ran late.
@@ -166,6 +169,7 @@ impl Frontend {
             over_rate_request_count: self.clients.over_rate_count,
             unscheduled_request_count: self.clients.unscheduled_count,
             responsive_store_count: self.links.count_responsive_stores(now),
+            silent_stores: self.links.list_silent_stores(now),
             counters: self.counters,
             skipped_tick_count: self.links.batch_schedule.get_skipped_tick_count(),
             links: *self.links.peers.get_counters(),
