@@ -58,12 +58,13 @@ async function replaceDocument(tab, pageUrl, warning) {
   const tabId = (await chrome.tabs.discard(warning.tabId).catch(() => undefined))?.id ?? warning.tabId;
   if (canShowWarning(tab) && (await findTab(tabId))?.discarded) {
     void chrome.tabs.update(tabId, { url: warning.getPageUrl() }).catch(() => {});
-    for (let elapsedMs = 0; elapsedMs < DISCARDED_TAB_TIMEOUT_MS; elapsedMs += POLL_INTERVAL_MS) {
-      await sleep(POLL_INTERVAL_MS);
+    for (const deadline = Date.now() + DISCARDED_TAB_TIMEOUT_MS; Date.now() < deadline; await sleep(POLL_INTERVAL_MS)) {
       const { url, status } = (await findTab(tabId)) ?? {};
-      if (url === warning.getPageUrl() && status === "complete" && warning.hasRunInPlace)
-        return warning.closeSeparateTab();
+      const hasWarning = url === warning.getPageUrl() && status === "complete" && warning.hasRunInPlace;
+      if (hasWarning) return warning.closeSeparateTab();
     }
+    // The user may have proceeded, or have opened another page there.
+    if (hasException(tabId, warning.state.url) || !(await findTabAtOrigin(tabId, pageUrl))) return;
   }
   await chrome.tabs.remove(tabId).catch(() => {});
 }

@@ -32,6 +32,7 @@ import {
   waitForPage,
   waitForToolbar,
   waitForWarning,
+  waitForWarningInPlace,
   waitUntilChecking,
 } from "./fixture.js";
 import { describe, it } from "./runner.js";
@@ -160,13 +161,9 @@ describe("faults", () => {
       "({ chrome: { tabs } }) => { const { update } = tabs; tabs.update = async () => void (tabs.update = update) }";
     await evaluateInBackground(helperTabId, dropNextUpdate);
     await runScript(tabId, "history.pushState(null, '', '/downloads/')");
-    const warning = await waitUntil("the warning is in the page's tab", async () => {
-      const warnings = await listWarnings();
-      return warnings.length === 1 && !warnings[0].url.endsWith("&separate") && warnings[0];
-    });
-    await waitForWarning("listed");
-    await runScript(warning.id, "history.go(-3)");
-    await waitForPage(warning.id, "https://site.test/");
+    const warningTabId = await waitForWarningInPlace();
+    await runScript(warningTabId, "history.go(-3)");
+    await waitForPage(warningTabId, "https://site.test/");
   });
 
   async function expectServiceDuringFlood(script) {
@@ -325,10 +322,10 @@ describe("faults", () => {
     const frameTabId = await openPage("https://site.test/");
     await delayVerdictsDuring(true, async (sendVerdicts) => {
       await embedFrame(frameTabId, `${LISTED_URL}frame`);
-      const tabId = await openPage(LISTED_URL);
+      await openPage(LISTED_URL);
       await browser.closeTab(await waitForToolbar(LISTED_URL, "?", /could not be checked/));
       sendVerdicts();
-      assert.equal(await waitForWarning("listed"), tabId);
+      await waitForWarningInPlace();
       await waitForEmptyFrame(frameTabId);
     });
   });
@@ -561,18 +558,22 @@ describe("faults", () => {
     );
   });
 
-  it("proceeds privately to a page that was listed while it was open in a private window", async () => {
-    const url = "https://private.test/";
-    await openPrivateWindow(url);
-    await waitUntil("the page opens", () => site.findRequests("private.test").length);
-    await cluster.publishUrls("private.test/");
-    await waitUntil("the page is gone", async () => (await browser.listTabs()).every((tab) => tab.url !== url));
-    await clickButton(await waitForWarning("listed"), "proceed");
-    await waitForNoWarning();
-    const readStates = () =>
-      evaluateInExtension(`chrome.tabs.query({ url: "${url}" }).then((tabs) => tabs.map((tab) => tab.incognito))`);
-    await waitUntil("the page is private", async () => (assert.deepEqual(await readStates(), [true]), true));
-  });
+  it(
+    "proceeds privately to a page that was listed while it was open in a private window",
+    { skip: IS_FIREFOX && "its warning is in that tab" },
+    async () => {
+      const url = "https://private.test/";
+      await openPrivateWindow(url);
+      await waitUntil("the page opens", () => site.findRequests("private.test").length);
+      await cluster.publishUrls("private.test/");
+      await waitUntil("the page is gone", async () => (await browser.listTabs()).every((tab) => tab.url !== url));
+      await clickButton(await waitForWarning("listed"), "proceed");
+      await waitForNoWarning();
+      const readStates = () =>
+        evaluateInExtension(`chrome.tabs.query({ url: "${url}" }).then((tabs) => tabs.map((tab) => tab.incognito))`);
+      await waitUntil("the page is private", async () => (assert.deepEqual(await readStates(), [true]), true));
+    },
+  );
 
   it("uses the installed host if the user's registration is outdated", async () => {
     await browser.stopBrowser();

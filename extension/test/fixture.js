@@ -149,6 +149,14 @@ export function waitForWarning(status, pattern = /./) {
   });
 }
 
+/** Waits until a warning has replaced a listed page. A slow browser first shows a separate one. */
+export function waitForWarningInPlace(pattern = /./) {
+  return waitUntil("the warning is in the page's tab", async () => {
+    const tabId = await waitForWarning("listed", pattern);
+    return (await listWarnings()).some(({ id, url }) => id === tabId && !url.endsWith("&separate")) && tabId;
+  });
+}
+
 export const waitForNoWarning = () => waitUntil("no warning is open", async () => (await listWarnings()).length === 0);
 export const clickButton = (tabId, id) => runScript(tabId, `document.getElementById("${id}").click()`);
 export const expectNoRequest = (prefix) => assert.deepEqual(site.findRequests(prefix), []);

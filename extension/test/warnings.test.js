@@ -31,6 +31,7 @@ import {
   waitForPage,
   waitForToolbar,
   waitForWarning,
+  waitForWarningInPlace,
 } from "./fixture.js";
 import { describe, it, itFails } from "./runner.js";
 import { FILE_SIZE } from "./servers.js";
@@ -171,11 +172,10 @@ describe("warnings", () => {
     await clickLink(tabId, "/2");
     await waitForPage(tabId, "https://visited.test/2");
     await cluster.publishUrls("visited.test/");
-    await waitForWarning("listed", /visited\.test\/2/);
-    await clickButton(tabId, "back");
-    await waitForWarning("listed", /visited\.test\/1/);
-    await clickButton(tabId, "back");
-    await waitForPage(tabId, "about:blank");
+    await clickButton(await waitForWarningInPlace(/visited\.test\/2/), "back");
+    const warningTabId = await waitForWarningInPlace(/visited\.test\/1/);
+    await clickButton(warningTabId, "back");
+    await waitForPage(warningTabId, "about:blank");
   });
 
   for (const [name, repeatCheck] of Object.entries({
