@@ -6,7 +6,7 @@ use std::sync::{Arc, Mutex, OnceLock, mpsc};
 use std::time::{Duration, UNIX_EPOCH};
 
 use blindlist_api::publisher_api::TableSize;
-use blindlist_runtime::lock;
+use blindlist_runtime::{lock, read_clock};
 use blindlist_server::{CommandStatus, Edit, PublishError, Publisher, Request, RequestMode};
 use blindlist_sources::{Failure, IsCurrent, Planner, Query, Update, VersionWriter};
 
@@ -170,6 +170,10 @@ impl VersionWriter for Submitter {
 
     fn set_input_stalled(&self, is_stalled: bool) {
         self.is_input_stalled.store(is_stalled, Ordering::Relaxed);
+    }
+
+    fn read_unix_seconds(&self) -> u64 {
+        self.get_command_status().store_clocks.limit_unix_seconds(read_clock())
     }
 
     fn get_term_start(&self) -> Option<Duration> {

@@ -18,6 +18,7 @@ mod replica;
 mod resources;
 mod slice_object;
 mod store;
+mod store_clocks;
 mod worker;
 
 pub use frontend::{
@@ -38,4 +39,5 @@ pub use replica::{
 pub use resources::{Resources, StartError, create_batch_layout, create_coding, list_slice_specs};
 pub use slice_object::{SliceObject, decompress_part};
 pub use store::{Store, StoreStatus};
+pub use store_clocks::StoreClocks;
 pub use worker::{EvaluatorCounters, Worker, WorkerOptions, WorkerReport};

@@ -258,10 +258,10 @@ impl ListEditor {
         query: impl FnOnce(&Sources<'_>) -> Result<T, SourceError> + Send + 'static,
     ) -> Result<T, Failure> {
         let ((sender, result), popular_hosts) = (mpsc::channel(), Arc::clone(&self.popular_hosts));
-        let unix_seconds = self.writer.read_unix_seconds();
+        let clock = Arc::clone(&self.writer);
         self.writer.submit_query(Box::new(move |table, staged, metadata| {
             let popular_hosts = Arc::clone(&lock(&popular_hosts));
-            let sources = Sources::open(table, staged, metadata, &popular_hosts, unix_seconds);
+            let sources = Sources::open(table, staged, metadata, &popular_hosts, clock.read_unix_seconds());
             let _ = sender.send(sources.and_then(|sources| query(&sources)));
         }));
         Ok(result.recv()??)

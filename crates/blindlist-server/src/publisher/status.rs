@@ -5,6 +5,7 @@ use blindlist_runtime::Now;
 use serde::{Deserialize, Serialize};
 
 use super::Publisher;
+use crate::StoreClocks;
 use crate::replica::{HistoryConflict, ReplicaStatus};
 
 /// The state of a [`Publisher`].
@@ -47,6 +48,8 @@ pub struct CommandStatus {
     pub conflict: Option<HistoryConflict>,
     /// The index of the leader that it follows as a standby.
     pub leader_index: Option<u32>,
+    /// They limit the time by which a command or a feed decides.
+    pub store_clocks: StoreClocks,
 }
 
 impl Publisher {
@@ -55,6 +58,7 @@ impl Publisher {
         let proposer = self.proposer.as_ref().filter(|_| self.is_following());
         CommandStatus {
             is_isolated: self.is_isolated,
+            store_clocks: StoreClocks::new(self.replica.peers().list_clock_offsets()),
             conflict: self.replica.get_conflict(),
             leader_index: proposer.map(|proposer| get_publisher_index(proposer.known_epoch)),
         }

@@ -8,6 +8,7 @@ use blindlist_runtime::Now;
 
 use super::{Peer, PeerProcess, Peers};
 use crate::replica::HistoryConflict;
+use crate::store_clocks::compute_clock_offset;
 
 impl Peers {
     pub fn get_count(&self) -> usize {
@@ -107,6 +108,14 @@ impl Peers {
 
     pub fn iter_summaries(&self) -> impl Iterator<Item = ReplicaSummary> {
         self.peers.iter().filter_map(|peer| Some(peer.process.summary?.1))
+    }
+
+    /// Returns by how many seconds the wall clock of each peer is ahead of this node's monotonic clock.
+    pub fn list_clock_offsets(&self) -> Vec<i128> {
+        let summaries = self.peers.iter().filter_map(|peer| peer.process.summary);
+        summaries
+            .map(|(time, summary)| compute_clock_offset(Now { time, unix_seconds: summary.unix_seconds }))
+            .collect()
     }
 
     /// Returns the highest number that another store of this operator has held for the whole retention, or 0.
