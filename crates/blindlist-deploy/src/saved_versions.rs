@@ -80,7 +80,8 @@ impl StoreDirectories {
             return Err(self.create_empty_error());
         };
         let number = number.unwrap_or(newest);
-        let mut cause = format!("the stores hold versions {oldest} to {newest}");
+        let mut cause =
+            format!("{:?} has versions {oldest} to {newest}; another publisher or a store may have more", self.paths);
         let holders = disks.iter().filter(|(_, versions)| versions.iter().any(|version| version.id().number == number));
         for (disk, _) in std::iter::repeat_n(holders, READ_ATTEMPT_COUNT).flatten() {
             match read(disk) {

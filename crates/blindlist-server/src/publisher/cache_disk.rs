@@ -15,6 +15,9 @@ use crate::replica::jobs::WriteCache;
 /// Versions wait this long for a busy disk, and then continue from memory until it is idle.
 const MAX_WRITE_DELAY: Duration = Duration::from_secs(10);
 
+/// The deltas and certificates of the 16 versions that a publisher keeps in any case.
+const MAX_RETAINED_FILE_COUNT: usize = 32;
+
 /// A save or, without contents, a removal that has not reached the disk.
 struct Change {
     name: String,
@@ -146,6 +149,11 @@ impl CacheDisk {
 impl WriteCache for CacheDisk {
     fn is_flushing(&self) -> bool {
         self.cache.writes.get_position().is_some() && !self.cache.is_overdue.load(Ordering::Relaxed)
+    }
+
+    fn is_full(&self) -> bool {
+        lock(&self.cache.backlog).changes.iter().filter(|change| change.contents.is_some()).count()
+            > MAX_RETAINED_FILE_COUNT
     }
 
     fn contains_file(&self, file: FileName) -> bool {

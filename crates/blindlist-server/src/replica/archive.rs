@@ -134,19 +134,25 @@ impl Archive {
             self.save_time = now.time;
         }
         self.next_retention_time = now.time + RETENTION_INTERVAL;
-        self.save_times.record_version(jobs, now, saved, self.retention_seconds);
+        // A publisher whose disk is full or stalled would hold the retained versions in memory.
+        let retention_seconds =
+            if jobs.cache.as_ref().is_some_and(|cache| cache.is_full()) { 0 } else { self.retention_seconds };
+        self.save_times.record_version(jobs, now, saved, retention_seconds);
         self.covered_state = (saved, self.history.change_count());
         self.coverage = self.history.compute_coverage(saved);
         // The retention must have passed on a store's clock and on the publisher's, so one wrong clock deletes nothing.
         let issue_time = self.history.get_entry(saved).map_or(0, |entry| entry.manifest().issue_time);
         let publisher_seconds = issue_time.saturating_add((now.time - self.save_time).as_secs());
-        let cutoff = publisher_seconds.min(now.unix_seconds).saturating_sub(self.retention_seconds);
+        let unix_seconds = publisher_seconds.min(now.unix_seconds);
+        let cutoff = unix_seconds.saturating_sub(retention_seconds);
         let aged_number = self.save_times.aged_number.max(peer_aged_number).min(saved);
         let floor = self.history.get_retention_floor(saved, cutoff, aged_number);
         let first_kept = self.coverage.find_snapshot(floor);
         self.needs_backfill = first_kept.is_none();
+        // A publisher fetches no version that it has missed.
+        let required_cutoff = if jobs.cache.is_some() { unix_seconds } else { cutoff };
         self.is_complete =
-            self.coverage.find_snapshot(self.history.get_retention_floor(saved, cutoff, saved)).is_some();
+            self.coverage.find_snapshot(self.history.get_retention_floor(saved, required_cutoff, saved)).is_some();
         self.start_removal(jobs, saved, first_kept.unwrap_or(0));
         let unwritten =
             self.history.iter_entries(0..=saved).rev().filter(|entry| !entry.has_file(FileKind::Certificate));

@@ -25,6 +25,9 @@ pub(crate) trait WriteCache: Send + Sync {
     /// Returns whether writes are unfinished, and still worth waiting for.
     fn is_flushing(&self) -> bool;
 
+    /// Returns whether so many files are only in memory that no version may be kept for its retention.
+    fn is_full(&self) -> bool;
+
     /// Returns whether `file` can be read without the disk.
     fn contains_file(&self, file: FileName) -> bool;
 

@@ -38,7 +38,7 @@ use blindlist_protocol::messages::replication::{
 };
 use blindlist_protocol::{
     CertifiedManifest, ConfigError, Delegated, HistoryScope, LayoutLimits, Manifest, NodeConfig, NodeId, NodeSecret,
-    Operator, Receipt, Replication, Role, TableLayout, Trust, VersionId, decode,
+    Operator, Receipt, Role, TableLayout, Trust, VersionId, decode,
 };
 use blindlist_runtime::{Disk, ExitReason, Now, Task, Time, Transmit};
 
@@ -71,11 +71,6 @@ use crate::keys::NodeKeys;
 /// How often results are collected while a job runs. Nothing is sent at these times.
 const JOB_POLL_INTERVAL: Duration = Duration::from_millis(3);
 const MAX_CONCURRENT_READS: usize = 4;
-
-/// A publisher needs only the newest version.
-fn get_retention_seconds(node: NodeId, replication: &Replication) -> u64 {
-    if node.role == Role::Store { replication.retention_seconds } else { 0 }
-}
 
 /// The job that reads a data directory. It yields the directory's history.
 pub(crate) type LoadTask<T> = Task<Result<(HistoryScope, T), ExitReason>>;
@@ -127,7 +122,7 @@ impl Replica {
             jobs: Jobs::new(resources),
             pipeline: Pipeline::new(Arc::clone(&trust)),
             max_version_age: Duration::from_secs(replication.max_version_age_seconds),
-            archive: Archive::new(get_retention_seconds(config.node, replication)),
+            archive: Archive::new(replication.retention_seconds),
             downloads: Downloads::new(Arc::clone(&trust), peers.list_lane_sizes(replication), stall_timeout),
             objects: ObjectCache::new(MAX_CONCURRENT_READS),
             quotas: Default::default(),
@@ -163,7 +158,7 @@ impl Replica {
         self.keys.reload(config, secret, now)?;
         let replication = config.get_replication()?;
         self.peers.reload(replication, secret);
-        self.archive.retention_seconds = get_retention_seconds(config.node, replication);
+        self.archive.retention_seconds = replication.retention_seconds;
         self.max_version_age = Duration::from_secs(replication.max_version_age_seconds);
         self.config = config.clone();
         Ok(())

@@ -37,7 +37,8 @@ fn versions_are_kept_for_the_retention_and_then_removed() {
     assert!((7..=12).contains(&numbers[0]) && numbers.iter().copied().eq(numbers[0]..=37), "{numbers:?}");
     assert!(matches!(cluster.export_records(A[0], 1), Err(HistoryError::MissingVersion { number: 1 })));
     assert_eq!(cluster.list_file_names(A[0], ".certificate").len(), numbers.len());
-    assert!(cluster.list_numbers(PUBLISHER).len() <= 22);
+    let publisher_numbers = cluster.list_numbers(PUBLISHER);
+    assert!((7..=12).contains(&publisher_numbers[0]) && publisher_numbers.ends_with(&[37]), "{publisher_numbers:?}");
     // The store that was down is too far behind for the deltas, and the wiped one has nothing.
     cluster.run_for(30 * SECOND);
     publish_large_versions(&mut cluster, 2);
@@ -50,6 +51,17 @@ fn versions_are_kept_for_the_retention_and_then_removed() {
     cluster.check_history(&[A[2], B[0]]);
     cluster.run_for(SECOND);
     assert_eq!(cluster.list_file_names(A[2], ".certificate").len(), cluster.list_numbers(A[0]).len());
+}
+
+#[test]
+fn publisher_with_a_full_disk_keeps_only_the_newest_versions_in_memory() {
+    let mut cluster = start_with_retention(3600, 1);
+    cluster.world.get_disk(PUBLISHER).set_free_size(Some(0));
+    publish_large_versions(&mut cluster, 36);
+    cluster.run_for(SECOND);
+    let oldest_version = cluster.get_publisher_status(PUBLISHER).unwrap().replica.oldest_version;
+    assert!(oldest_version > Some(37 - 22), "{oldest_version:?}");
+    assert_eq!(cluster.list_numbers(A[0])[0], 1);
 }
 
 #[test]
