@@ -131,9 +131,15 @@ impl FeedWatcher {
     }
 
     /// Runs `operation` once per `interval`, when a term starts or ends, and when `is_requested` returns `true`.
+    ///
+    /// The end of a term starts the intervals of two publishers at once. The deposed one's first is longer by half, so
+    /// that the leader imports a delivery before the last importer would take over for it.
     fn repeat_operation(&self, interval: Duration, operation: fn(&Self), is_requested: impl Fn() -> bool) {
+        let mut was_leader = false;
         loop {
             let (start, term_start) = (Instant::now(), self.editor.get_term_start());
+            let interval = if was_leader && term_start.is_none() { interval + interval / 2 } else { interval };
+            was_leader = term_start.is_some();
             operation(self);
             while start.elapsed() < interval && self.editor.get_term_start() == term_start && !is_requested() {
                 std::thread::sleep(interval.saturating_sub(start.elapsed()).min(TERM_POLL_INTERVAL));
@@ -250,7 +256,7 @@ impl FeedWatcher {
             let feeds = parse_settings(&snapshot.catalog.settings.text).map_err(create_directory_failure)?;
             self.directory.add_downloads(&mut snapshot.listing, &feeds, None);
             // The successor gets one interval for its imports. Two importers would otherwise depose each other.
-            return if was_leader { Ok(()) } else { self.take_over_changed_files(&snapshot) };
+            return if was_leader { Ok(()) } else { self.take_over_changed_files(&mut local, &snapshot) };
         }
         let result = self.publish_snapshot(&mut local, &mut snapshot);
         if local.term_start == self.editor.get_term_start() {

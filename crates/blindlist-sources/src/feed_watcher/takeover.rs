@@ -18,10 +18,11 @@ use blindlist_runtime::lock;
 
 use super::{FeedWatcher, LocalState, Snapshot};
 use crate::catalog::Catalog;
-use crate::feed_files::{DirectoryListing, FeedFile};
+use crate::feed_files::{DirectoryListing, FeedFile, SETTINGS_FILE_NAME, may_be_temporary};
 use crate::feed_history::Claim;
+use crate::feed_settings::WatchedSettings;
 use crate::feed_state::FeedState;
-use crate::{EditContext, Failure, FeedBatch, Update};
+use crate::{EditContext, Failure, FeedBatch, Sources, Update};
 
 /// A leader's poll. Another one with the same values would refuse the same files.
 #[derive(Default)]
@@ -154,7 +155,7 @@ impl FeedWatcher {
 
     /// Makes a standby the leader, if it is the importer of a file that has changed or is claimed. A file that it has
     /// polled as the leader does not count, so one that is refused moves the leadership only once.
-    pub(super) fn take_over_changed_files(&self, snapshot: &Snapshot) -> Result<(), Failure> {
+    pub(super) fn take_over_changed_files(&self, local: &mut LocalState, snapshot: &Snapshot) -> Result<(), Failure> {
         let Snapshot { catalog, listing, .. } = snapshot;
         let is_changed = |(name, file): &(&str, &FeedFile)| {
             self.find_importer(catalog, name) == Some(self.directory.publisher_id)
@@ -162,11 +163,44 @@ impl FeedWatcher {
                 && !catalog.feeds.get(*name).is_some_and(|feed| feed.is_rolled_back)
                 && !lock(&self.last_poll).has_file(snapshot, file)
         };
-        let changed_name = listing.iter_files().find(is_changed).map(|(name, _)| name);
-        let name = changed_name.or_else(|| self.list_claimed_feeds(catalog).next().map(String::as_str));
-        let Some(name) = name.filter(|_| !catalog.is_frozen) else { return Ok(()) };
+        let files = Vec::from_iter(listing.iter_files().filter(is_changed));
+        let names = files.iter().map(|(name, _)| *name).chain(self.list_claimed_feeds(catalog).map(String::as_str));
+        let stamps = Vec::from_iter(names.map(|name| (name.to_owned(), catalog.get_stamp(name))));
+        let Some((name, _)) = stamps.first().filter(|_| !catalog.is_frozen) else { return Ok(()) };
         tracing::info!("taking over: {name:?} has changed, and the leader has not imported it");
-        self.take_over(&EditContext::default())
+        // A command at another publisher may end the term after its first version, so that version has the import.
+        let (batch, settings) = (self.plan_takeover(local, snapshot, &files), catalog.settings.clone());
+        let import_files = move |sources: &Sources<'_>| {
+            // The leader may have imported a newer file meanwhile.
+            let is_importer = sources.catalog.settings == settings
+                && stamps.iter().all(|(name, stamp)| sources.catalog.get_stamp(name) == *stamp);
+            Ok((if is_importer { sources.update_feeds(&batch)?.0 } else { Update::default() }, ()))
+        };
+        let (report, ()) = self.editor.edit_list(EditContext::default(), import_files)?;
+        tracing::info!("published the feed directory: {report:?}");
+        Ok(())
+    }
+
+    /// Returns the answers to the claims, with new settings or else with `files`. The poll that follows the takeover
+    /// reports their faults.
+    fn plan_takeover(&self, local: &mut LocalState, snapshot: &Snapshot, files: &[(&str, &FeedFile)]) -> FeedBatch {
+        let (mut batch, Snapshot { catalog, listing, .. }) = (FeedBatch::default(), snapshot);
+        self.answer_claims(&mut batch, snapshot);
+        let Ok(mut choice) = self.choose_settings(snapshot, false) else { return batch };
+        batch.settings = choice.update;
+        // The downloads of `listing` are those of the published settings.
+        if batch.settings.as_ref().is_some_and(|settings| settings.text != catalog.settings.text) {
+            return batch;
+        }
+        for &(name, file) in files.iter().filter(|(name, _)| *name != SETTINGS_FILE_NAME) {
+            let is_feed = catalog.feeds.contains_key(name)
+                || !may_be_temporary(name, listing.files.keys().chain(catalog.feeds.keys()));
+            if let (true, Ok(settings)) = (is_feed, choice.feeds.remove(name).unwrap_or(Ok(WatchedSettings::default())))
+            {
+                let _ = self.add_file(&mut batch, local, snapshot, (name, file), &settings, None);
+            }
+        }
+        batch
     }
 
     /// Any write makes a standby the leader. This one lapses with the request of `context`.

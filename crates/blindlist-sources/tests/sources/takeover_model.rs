@@ -58,6 +58,23 @@ impl VersionWriter for HostWriter {
     }
 }
 
+/// Answers queries from an earlier version.
+struct LaggingWriter(HostWriter, Version);
+
+impl VersionWriter for LaggingWriter {
+    fn write_version(&self, planner: Planner, dry_run: bool, is_current: IsCurrent) -> Result<u64, Failure> {
+        self.0.write_version(planner, dry_run, is_current)
+    }
+
+    fn submit_query(&self, query: Query) {
+        query(&self.1.table, None, &self.1.metadata);
+    }
+
+    fn get_term_start(&self) -> Option<Duration> {
+        self.0.get_term_start()
+    }
+}
+
 /// Returns a new process of the host `host_index`, whose directory is that of `files`.
 pub fn start_watcher(
     list: &Publisher,
@@ -324,6 +341,53 @@ fn old_copy_of_a_standby_precedes_its_term_although_the_clock_of_its_file_system
     *system.term.lock().unwrap() = (1, term_start);
     system.poll_host(1);
     assert_eq!(system.get_listed_contents(0), Some(1));
+}
+
+#[test]
+fn first_version_of_the_last_importer_has_its_import_unless_the_leader_has_imported_meanwhile() {
+    let mut system = System::start();
+    system.apply_operation(Operation::Revise(0, 1, [true; HOST_COUNT]));
+    system.apply_operation(Operation::Elect(1));
+    let number = system.list.get_version().number;
+    system.hosts[0].watcher.poll_directory();
+    system.hosts[0].watcher.poll_directory();
+    assert_eq!((system.list.get_version().number, system.get_listed_contents(0)), (number + 1, Some(1)));
+
+    // Host 0 reads a version that precedes the leader's import of a newer file.
+    system.apply_operation(Operation::Revise(0, 2, [true; HOST_COUNT]));
+    system.apply_operation(Operation::Elect(1));
+    let stale_version = system.list.get_version();
+    system.apply_operation(Operation::Revise(0, NEW_CONTENTS, [false, true, false]));
+    system.poll_host(1);
+    system.deliver_revision(0, 0, 2);
+    let writer = HostWriter { writer: system.list.writer.clone(), term: system.term.clone(), host_index: 0 };
+    let (editor, write_versions) = ListEditor::new(Arc::new(LaggingWriter(writer, stale_version)), Default::default());
+    std::thread::spawn(write_versions);
+    let directory = system.hosts[0].files.get_directory();
+    create_watcher(directory, directory, 0, &editor).poll_directory();
+    assert_eq!((system.get_term().0, system.get_listed_contents(0)), (0, Some(NEW_CONTENTS)));
+}
+
+#[test]
+fn deposed_importer_takes_over_only_after_the_second_poll_of_its_successor_has_had_half_an_interval() {
+    const INTERVAL: Duration = Duration::from_secs(2);
+    let wait_until = |is_met: &dyn Fn() -> bool| {
+        let start = Instant::now();
+        while !is_met() {
+            assert!(start.elapsed() < Duration::from_mins(2), "timeout");
+            std::thread::sleep(Duration::from_millis(5));
+        }
+    };
+    let mut system = System::start();
+    system.apply_operation(Operation::Revise(0, 1, [true; HOST_COUNT]));
+    let watcher = start_watcher(&system.list, &system.term, 0, &system.hosts[0].files, 0);
+    std::thread::spawn(move || watcher.watch_directory(INTERVAL));
+    wait_until(&|| system.get_listed_contents(0) == Some(1));
+    let start = Instant::now();
+    *system.term.lock().unwrap() = (1, Duration::MAX);
+    system.apply_operation(Operation::Revise(0, 2, [true; HOST_COUNT]));
+    wait_until(&|| system.get_listed_contents(0) == Some(2));
+    assert!(start.elapsed() >= INTERVAL + INTERVAL / 2, "it has taken over after {:?}", start.elapsed());
 }
 
 #[test]

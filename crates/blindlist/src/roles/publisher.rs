@@ -26,7 +26,7 @@ use crate::import::{DEBOUNCE_INTERVAL, load_popular_sites};
 
 const METADATA_TIMEOUT: Duration = Duration::from_secs(10);
 const READ_TIMEOUT: Duration = Duration::from_mins(2);
-/// The last importer of a feed has one poll interval to see a claim, and one to take over.
+/// The last importer of a feed sees a claim within one and a half poll intervals.
 const CLAIM_TIMEOUT_POLL_COUNT: u32 = 2;
 
 /// Runs each job under a lock of `directory`, which several publishers may share.
