@@ -34,7 +34,7 @@ def test_streams() -> bool:
     wait_or_fail(lambda: "using a stream" in agents[0].read_log(), 1, "the agent uses no stream")
     if not IS_CONTROL:
         profile, name = cluster.get_details("a-frontend-0")["link_profile"], get_option("change", "max-depth")
-        values = {"max-depth": profile["max_depth"] + 1, "tick-ms": 4000, "stripes": 5 - profile["stripe_count"]}
+        values = {"max-depth": profile["max_depth"] + 1, "tick-ms": 3000, "stripes": 5 - profile["stripe_count"]}
         cluster.run_command("resize", f"--{name}", values[name], timeout_seconds=200)
     agents.append(start_agent("new-stream", "127.0.1.1"))
     return not all(is_answering(agent, "listed-2.example") for agent in agents)
