@@ -20,6 +20,7 @@ RETURNING = "a-store-2" if IS_STORE else "publisher-1"
 def test_scenario():
     cluster = StoreCluster(
         ["publisher_count=2", "generation.min_version_interval_ms=100", "generation.freshness_ms=10000"]
+        + ["retention_seconds=1"] * (not IS_STORE)
     )
     cluster.start_with_list()
     cluster.publish_records({"backup.example": "backup"})
@@ -27,7 +28,7 @@ def test_scenario():
     cluster.export_backup("backup.seed")
     cluster.start_node("publisher-1")
     cluster.wait_until_ready(["publisher-1"])
-    # One large update causes a snapshot, as every 512th version does. A publisher prunes what precedes it.
+    # One large update causes a snapshot, as every 512th version does. The standby prunes what precedes it.
     for index in range(30):
         count = 700 if index == 8 else 1
         cluster.publish_records({f"old-{index}-{row}.example": "old".ljust(200) for row in range(count)}, "publisher-1")

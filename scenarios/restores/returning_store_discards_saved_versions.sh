@@ -3,15 +3,15 @@
 # B2, DUR1, DUR2: a saved version survives one store with an old disk.
 # Trigger: after a restore, a-store-0 starts with its disk from before the restore. Its oldest snapshot is newer than the
 # backup, as with a backup that is older than retention_seconds (here 5 s instead of 7 days).
-# With --publisher the publisher returns instead, with the default retention_seconds: it keeps only 16 versions and a snapshot.
+# With --publisher the publisher returns instead.
 source "$(dirname "$0")/../harness/runbook.sh"
 tick_ms=3000
 if [[ " $* " == *" --publisher "* ]]; then
     returning_party=publisher returning_node=publisher-0
 else
     returning_party=a returning_node=a-store-0
-    edit_plan() { sed -i 's/^retention_seconds = .*/retention_seconds = 5/' plan/spec.toml; }
 fi
+edit_plan() { sed -i 's/^retention_seconds = .*/retention_seconds = 5/' plan/spec.toml; }
 deploy_all
 node_directory=$(print_data_root $returning_node)
 run_sections "Back up" || fail_harness "no backup"

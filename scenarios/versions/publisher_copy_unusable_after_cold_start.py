@@ -17,7 +17,9 @@ HAS_STANDBY = "--standby" in sys.argv
 
 
 def test_scenario() -> str | None:
-    cluster = StoreCluster(["generation.min_version_interval_ms=100", f"publisher_count={1 + HAS_STANDBY}"])
+    cluster = StoreCluster(
+        ["generation.min_version_interval_ms=100", "retention_seconds=1", f"publisher_count={1 + HAS_STANDBY}"]
+    )
     cluster.start_with_list()
     cluster.publish_records({"copied.example": "copied"})
     time.sleep(1)
