@@ -9,8 +9,8 @@ use blindlist_api::publisher_api::{
 };
 use blindlist_server::RequestMode;
 use blindlist_sources::{
-    Contents, EditContext, FEED_DIRECTORY_NAME, Failure, FeedWatcher, ListEditor, ManualMode, ManualOptions,
-    RollbackTarget, SearchResult, SizeOverrides, SourceError, Sources, Update, VersionWriter,
+    Contents, EditContext, FEED_DIRECTORY_NAME, Failure, FeedWatcher, FeedsReport, ListEditor, ManualMode,
+    ManualOptions, RollbackTarget, SearchResult, SizeOverrides, SourceError, Sources, Update, VersionWriter,
 };
 use blindlist_table::{Change, Geometry, Metadata};
 use serde_json::{Value, json};
@@ -159,15 +159,7 @@ impl RequestHandler {
             Command::GetAllowlist => json!(self.editor.query_list(|sources| Ok(sources.list_allowlist()))?),
             Command::GetAuditTrail => json!(self.editor.query_list(|sources| sources.list_audit_events())?),
             Command::GetStatus => {
-                let report = self.watcher.read_report()?;
-                let has_feeds = self.has_feed_directory || report.feeds.keys().any(|name| name != FEED_DIRECTORY_NAME);
-                if has_feeds && self.submitter.get_term_start().is_none() {
-                    let index = self.submitter.get_command_status().leader_index;
-                    let leader = index.map_or("the leader".into(), |index| format!("publisher-{index}"));
-                    return Err(Failure::Unavailable(format!(
-                        "a standby does not know the faults of the feeds; run the command at {leader}"
-                    )));
-                }
+                let report = self.read_leader_report()?;
                 let entry_counts = self.editor.query_list(|sources| sources.count_entries())?;
                 json!(SourcesStatus { report, entry_counts })
             }
@@ -175,6 +167,27 @@ impl RequestHandler {
             Command::FindSources { urls } => json!(self.editor.query_list(move |sources| {
                 urls.iter().map(|url| sources.find_sources(url)).collect::<Result<Vec<_>, _>>()
             })?),
+        })
+    }
+
+    /// Returns the report of the feeds, unless this publisher stays a standby and so does not know their faults.
+    fn read_leader_report(&self) -> Result<FeedsReport, Failure> {
+        let read_report = || {
+            let report = self.watcher.read_report()?;
+            let has_feeds = self.has_feed_directory || report.feeds.keys().any(|name| name != FEED_DIRECTORY_NAME);
+            Ok::<_, Failure>((!has_feeds || self.submitter.get_term_start().is_some()).then_some(report))
+        };
+        if let Some(report) = read_report()? {
+            return Ok(report);
+        }
+        // If the leader has just stopped, the next reading waits for its successor.
+        std::thread::sleep(2 * self.submitter.get_command_status().silence_timeout);
+        read_report()?.ok_or_else(|| {
+            let index = self.submitter.get_command_status().leader_index;
+            let leader = index.map_or("the leader".into(), |index| format!("publisher-{index}"));
+            Failure::Unavailable(format!(
+                "a standby does not know the faults of the feeds; run the command at {leader}"
+            ))
         })
     }
 

@@ -79,7 +79,7 @@ mod tests {
         let healthy = CommandStatus::default();
         let isolated = CommandStatus { is_isolated: true, ..healthy };
         let conflicting = CommandStatus { conflict: Some(HistoryConflict { witness: None, number: 7 }), ..healthy };
-        assert_eq!(run_command(&[isolated, healthy, isolated, healthy], POLL_INTERVAL, true), Ok(()));
+        assert_eq!(run_command(&[isolated, healthy, isolated, healthy], Duration::MAX, true), Ok(()));
         for (statuses, expected) in [
             (&[isolated][..], "nothing has changed"),
             (&[healthy, isolated], "may still be saved"),

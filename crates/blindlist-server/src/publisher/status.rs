@@ -1,5 +1,7 @@
 //! What a publisher reports of itself.
 
+use std::time::Duration;
+
 use blindlist_agreement::{Proposer, get_publisher_index};
 use blindlist_runtime::Now;
 use serde::{Deserialize, Serialize};
@@ -48,6 +50,8 @@ pub struct CommandStatus {
     pub conflict: Option<HistoryConflict>,
     /// The index of the leader that it follows as a standby.
     pub leader_index: Option<u32>,
+    /// For how long the stores report a leader that has stopped.
+    pub silence_timeout: Duration,
     /// They limit the time by which a command or a feed decides.
     pub store_clocks: StoreClocks,
 }
@@ -61,6 +65,7 @@ impl Publisher {
             store_clocks: StoreClocks::new(self.replica.peers().list_clock_offsets()),
             conflict: self.replica.get_conflict(),
             leader_index: proposer.map(|proposer| get_publisher_index(proposer.known_epoch)),
+            silence_timeout: self.replica.peers().get_silence_timeout(),
         }
     }
 
