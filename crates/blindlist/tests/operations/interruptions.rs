@@ -94,7 +94,9 @@ fn blocks_fail_while_a_host_is_down_and_are_completed_after_its_return() {
         "Replace a machine",
         "Resize the list",
         "Change the link profile",
+        "Replace the publisher's host",
         "Add a cell",
+        "Drain a cell",
     ];
     for (index, heading) in headings.into_iter().enumerate() {
         rehearsal.run_script("blindlist status --dir b/g1 --host b-2 --wait 60; stop_host b-2").expect_exit_code(0);
