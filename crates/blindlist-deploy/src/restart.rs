@@ -33,6 +33,8 @@ struct FrontendView {
 struct NodeView {
     /// A node without a report may be running and serving, so it is judged by the other nodes' reports alone.
     has_report: bool,
+    /// A frontend without a report whose group is drained.
+    is_silently_drained: bool,
     health: Health,
     uptime: Duration,
     /// The report lacks a field that this release requires.
@@ -106,7 +108,8 @@ impl NodeView {
     }
 
     fn is_drained(&self) -> bool {
-        self.frontend.as_ref().is_some_and(|view| !view.directory.has_own_group && view.lease_count == 0)
+        self.is_silently_drained
+            || self.frontend.as_ref().is_some_and(|view| !view.directory.has_own_group && view.lease_count == 0)
     }
 
     fn count_leases(&self) -> usize {
@@ -139,6 +142,18 @@ impl RestartChecker {
             cell_indices,
             nodes: reports.map(|(node, report)| (node, report.map(NodeView::new).unwrap_or_default())).collect(),
         }
+    }
+
+    /// Takes the `frontends` that the site has drained. A silent one counts as drained unless another member disagrees.
+    pub fn with_drained_frontends(mut self, frontends: &[NodeId]) -> Self {
+        let get_group = |node: &NodeId| node.index / u32::from(self.spec.generation.frontends_per_client);
+        let is_serving =
+            |node: &&NodeId| self.nodes.get(node).is_some_and(|view| view.has_report && !view.is_drained());
+        let serving_groups = BTreeSet::from_iter(frontends.iter().filter(is_serving).map(get_group));
+        for node in frontends.iter().filter(|node| !serving_groups.contains(&get_group(node))) {
+            self.nodes.entry(*node).and_modify(|view| view.is_silently_drained = !view.has_report);
+        }
+        self
     }
 
     /// Returns why `stopping` must not stop together now, or `None` if they may.
@@ -374,6 +389,7 @@ mod tests {
         let nodes = counts.into_iter().flat_map(|(role, count)| {
             let health = Health::new(Some(5), None);
             let view = NodeView {
+                is_silently_drained: false,
                 has_report: true,
                 health,
                 uptime: Duration::from_secs(5),

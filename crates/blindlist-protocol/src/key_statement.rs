@@ -255,7 +255,8 @@ impl KeyStatement {
         self.iter_min_key_serials().map(|(_, serial)| serial).chain([self.get_version_serial()]).map(usize::from).sum()
     }
 
-    fn compute_revocation_size(&self) -> usize {
+    /// Returns the size that [`MAX_REVOCATION_SIZE`](Self::MAX_REVOCATION_SIZE) limits.
+    pub fn compute_revocation_size(&self) -> usize {
         // Format 1 has only the byte of the party.
         let extension = PartyFormat::new(self.party, (), (&self.min_key_serials[..], self.saved_version));
         size_of::<KeyId>() * self.iter_revoked().count() + encode(&extension).len() - 1

@@ -77,6 +77,14 @@ impl SitePlan {
         check_hosts(&nodes, &self.spec, &self.list_cell_indices())
     }
 
+    /// Returns the frontends of the `drained_groups` and the `drained_cells`.
+    pub fn list_drained_frontends(&self) -> Vec<NodeId> {
+        let is_drained = |&(node, cell_index): &(NodeId, usize)| {
+            self.is_drained(node) || node.role == Role::Frontend && self.file.drained_cells.contains(&cell_index)
+        };
+        self.list_cell_indices().into_iter().filter(is_drained).map(|(node, _)| node).collect()
+    }
+
     /// Returns whether `node` is a frontend of one of the `drained_groups`.
     pub fn is_drained(&self, node: NodeId) -> bool {
         let group = node.index as usize / usize::from(self.spec.generation.frontends_per_client);

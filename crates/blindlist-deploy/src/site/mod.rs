@@ -14,6 +14,7 @@ mod machines;
 mod node_keys;
 mod receiver;
 mod remote;
+mod remote_command;
 mod restore;
 mod root;
 mod seeding;

@@ -68,7 +68,7 @@ fn apply_update(
     // The transfer of `seed` may stall, and the lock of each data directory covers it.
     drop(lock);
     if let Some(size_and_version) = update.seed {
-        let outcomes = site.store_seed_file(&update.nodes, seed, size_and_version, update.ignores_restore)?;
+        let outcomes = site.store_seed_file(update, seed, size_and_version)?;
         states.iter_mut().zip(outcomes).for_each(|(state, outcome)| state.seed_outcome = outcome);
     }
     Ok(states)
@@ -169,6 +169,7 @@ mod tests {
                 key_mode: KeyMode::Keep,
                 seed: None,
                 ignores_restore: true,
+                seed_history_serial: 0,
             };
             apply_update(root.path(), &update, io::empty(), 0).map(drop)
         });

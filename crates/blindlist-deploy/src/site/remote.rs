@@ -8,7 +8,8 @@ use std::fs::{self, File};
 use std::io::{self, BufReader, Read};
 use std::net::UdpSocket;
 use std::path::{Path, PathBuf};
-use std::process::{Command, Stdio};
+use std::process::Command;
+use std::time::Duration;
 
 use blindlist_api::ApiError;
 use blindlist_api::error::wrap_file_error;
@@ -19,10 +20,16 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::node_keys::KeyRequest;
+use super::remote_command::run_remote_command;
 use super::{DeploymentDirectory, KeyMode, SeedOutcome, SitePlan, get_site_name};
 use crate::config::{read_text, read_toml, replace_toml};
 use crate::map_in_parallel;
 use crate::reports::StatusReport;
+
+/// A host that makes no progress for this long has failed. Its disk may have stalled although SSH answers.
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(20);
+/// The same for a request that uses no data directory.
+const REPORT_TIMEOUT: Duration = Duration::from_secs(10);
 
 #[derive(Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -48,6 +55,9 @@ pub(super) struct HostUpdate {
     /// Whether the seed file starts no history, even if the site has the certificate of its restore.
     #[serde(default)]
     pub ignores_restore: bool,
+    /// The serial of the history that has saved the seed file's version.
+    #[serde(default)]
+    pub seed_history_serial: u32,
 }
 
 /// The seed file of a push.
@@ -59,6 +69,8 @@ pub struct PushedSeed<'a> {
     pub version: ShortVersionId,
     /// Whether the stores and publishers abandon their versions for the signed restore of `version`.
     pub starts_restore: bool,
+    /// The serial of the history that has saved `version`.
+    pub history_serial: u32,
 }
 
 /// The newest keys of a node, as its host reports them.
@@ -106,6 +118,7 @@ impl DeploymentDirectory {
             key_mode,
             seed: seed_size.zip(seed.map(|seed| seed.version)),
             ignores_restore: !seed.is_some_and(|seed| seed.starts_restore),
+            seed_history_serial: seed.map_or(0, |seed| seed.history_serial),
         });
         let states: Vec<NodeKeyState> = plan.send_request(host, &request, seed_file, nodes.len())?;
         for (&node, state) in nodes.iter().zip(&states) {
@@ -158,8 +171,7 @@ impl SitePlan {
                 map_in_parallel(addresses, |address| fetch_status(address).ok())
             } else {
                 let request = HostRequest::GetReports(addresses.map(|address| address.port()).collect());
-                // The command has printed the cause of a failure.
-                self.send_request(host, &request, None, nodes.len()).unwrap_or_default()
+                self.query_host(host, &request, nodes.len()).unwrap_or_default()
             };
             nodes.into_iter().zip(reports)
         };
@@ -172,7 +184,17 @@ impl SitePlan {
         reports.filter_map(|(node, report)| Some((node, report.filter(|report| is_own(node, report))?))).collect()
     }
 
-    pub(super) fn send_request<T: DeserializeOwned>(
+    /// Like [`send_request`](Self::send_request), but logs a failure, since the caller continues without the host.
+    pub(super) fn query_host<T: DeserializeOwned>(
+        &self,
+        host: &str,
+        request: &HostRequest,
+        expected_count: usize,
+    ) -> Option<Vec<T>> {
+        self.send_request(host, request, None, expected_count).inspect_err(|error| eprintln!("{host}: {error}")).ok()
+    }
+
+    fn send_request<T: DeserializeOwned>(
         &self,
         host: &str,
         request: &HostRequest,
@@ -183,20 +205,10 @@ impl SitePlan {
             let prefix = self.file.remote_command.as_ref().ok_or(io::Error::other("site.toml does not set it"))?;
             let mut command = Command::new("sh");
             command.arg("-c").arg(format!("{prefix} blindlist init receive")).env("BLINDLIST_HOST", host);
-            let mut child = command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn()?;
-            let (mut input, output) = child.stdin.take().zip(child.stdout.take()).expect("both are piped");
-            let response = std::thread::scope(|scope| {
-                // A write fails only if the command has ended, and its status then tells more.
-                scope.spawn(move || {
-                    write_message(&mut input, request)?;
-                    seed.map(|mut file| io::copy(&mut file, &mut input)).transpose()
-                });
-                read_response(output, expected_count)
-            });
-            match child.wait()? {
-                status if status.success() => response,
-                status => Err(io::Error::other(format!("it ended with {status}"))),
-            }
+            let timeout = if matches!(request, HostRequest::GetReports(_)) { REPORT_TIMEOUT } else { REQUEST_TIMEOUT };
+            let mut line = Vec::new();
+            write_message(&mut line, request)?;
+            read_response(&run_remote_command(command, line, seed, timeout)?[..], expected_count)
         };
         exchange().map_err(|error| ApiError::InvalidRequest(format!("remote_command failed: {error}")))
     }

@@ -24,9 +24,8 @@ impl SitePlan {
         let query_host = |(host, nodes): (&str, Vec<NodeId>)| {
             let request =
                 HostRequest::GetHistories { site_name: get_site_name(&self.spec).into(), nodes: nodes.clone() };
-            // The command has printed the cause of a failure.
-            let histories = self.send_request(host, &request, None, nodes.len());
-            nodes.iter().copied().zip(histories.unwrap_or_else(|_| vec![None; nodes.len()])).collect::<Vec<_>>()
+            let histories = self.query_host(host, &request, nodes.len());
+            nodes.iter().copied().zip(histories.unwrap_or_else(|| vec![None; nodes.len()])).collect::<Vec<_>>()
         };
         let hosts = self.group_by_host(|node| matches!(node.role, Role::Store | Role::Publisher));
         map_in_parallel(hosts, query_host).concat()

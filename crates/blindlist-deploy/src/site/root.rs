@@ -130,6 +130,7 @@ impl DeploymentDirectory {
     /// Signs the key request of each of `nodes`. Signs none if one is missing, invalid or revoked.
     ///
     /// A request has the minimum serial of its node, or the next, which then becomes the minimum and revokes the earlier keys.
+    /// If the statement has no room for that, the node's present key is renewed instead.
     pub fn sign_delegations(
         &self,
         key: &RootKey,
@@ -158,6 +159,12 @@ impl DeploymentDirectory {
                     node.party
                 )));
             }
+            let delegation = match self.read_delegation(node) {
+                Ok(present) if !state.has_room_for(&delegation) && !state.is_revoked(&present) => {
+                    Delegation { not_after, ..present }
+                }
+                _ => delegation,
+            };
             state.record_delegation(&delegation);
             if let Ok(previous) = self.read_delegation(node)
                 && previous.verifying_key != delegation.verifying_key
@@ -172,6 +179,19 @@ impl DeploymentDirectory {
             replace_toml(&self.get_delegation_file(delegation.node), &Signed::sign(delegation.clone(), &key.root_key))?;
         }
         Ok(delegations)
+    }
+
+    /// Returns a message if one of `delegations` renews an earlier key than the requested one.
+    pub fn describe_deferred_requests(&self, delegations: &[Delegation]) -> Option<String> {
+        let is_deferred = |delegation: &&Delegation| {
+            self.read_request(delegation.node).is_ok_and(|request| request.verifying_key != delegation.verifying_key)
+        };
+        delegations.iter().find(is_deferred).map(|Delegation { node, .. }| {
+            format!(
+                "{node}: its earlier key is renewed and stays valid, since the key statement has no room for more bytes \
+                 of revocations; replace and retire the root, and sign again"
+            )
+        })
     }
 
     fn read_request(&self, node: NodeId) -> Result<KeyRequest, ApiError> {

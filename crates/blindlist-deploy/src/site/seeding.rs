@@ -7,12 +7,13 @@ use std::path::Path;
 
 use blindlist_api::ApiError;
 use blindlist_api::error::wrap_file_error;
-use blindlist_protocol::{NodeId, Role, ShortVersionId};
+use blindlist_protocol::{NodeId, RestoreDeclaration, Role, ShortVersionId};
 use blindlist_runtime::{Disk, FileDisk};
 use blindlist_server::{SEED_FILE_NAME, list_version_files, read_history_serial, write_next_history};
 use serde::{Deserialize, Serialize};
 
 use super::DeploymentDirectory;
+use super::remote::HostUpdate;
 use crate::config::NodeFile;
 use crate::durable_file::{link_file, write_file_with};
 
@@ -59,21 +60,23 @@ fn select_outcome(files: &[(ShortVersionId, bool)], seed: ShortVersionId, is_run
 }
 
 impl DeploymentDirectory {
-    /// Gives the seed file of `version` to each of `nodes` that is stopped and has no saved version.
+    /// Gives the seed file of `version` to each node of `update` that is stopped and has no saved version.
     ///
-    /// Unless `ignores_restore`, they also get the site's certificate of its restore, and the versions of an earlier
-    /// history do not count.
+    /// They also get the site's certificate of its history, or of its restore unless `update` ignores that. The versions
+    /// of an earlier history then do not count.
     ///
     /// Returns an outcome for each store and publisher. A worker without the file downloads its table.
     pub(super) fn store_seed_file(
         &self,
-        nodes: &[NodeId],
+        update: &HostUpdate,
         mut seed: impl Read,
         (size, version): (u64, ShortVersionId),
-        ignores_restore: bool,
     ) -> Result<Vec<Option<SeedOutcome>>, ApiError> {
-        let certificate =
-            self.read_history_certificate(|declaration| !ignores_restore && version == declaration.base.into())?;
+        let restore = self.read_history_certificate(|next| !update.ignores_restore && version == next.base.into())?;
+        // A version of a history proves that its restore has taken place. The site may have other signatures by now.
+        let is_own_history =
+            |declaration: &RestoreDeclaration| u32::from(declaration.serial) == update.seed_history_serial;
+        let certificate = restore.or_else(|| self.read_history_certificate(is_own_history).ok()?);
         let (trust, mut previous_path) = (self.read_trust()?.1, None);
         let mut store_file = |role: Role, directory: &Path| {
             // The lock keeps the node from starting until it has the file.
@@ -107,7 +110,7 @@ impl DeploymentDirectory {
                 .map_err(wrap_file_error("write a seed file to", directory))?
                 .filter(|_| node.role != Role::Worker))
         };
-        nodes.iter().map(store_for_node).collect()
+        update.nodes.iter().map(store_for_node).collect()
     }
 }
 

@@ -128,6 +128,15 @@ impl<'a> SignerState<'a> {
             || !is_recorded && self.site.reuses_key_serial(node, request, &self.statement)
     }
 
+    /// Returns whether the statement has room for the revocation that the signature of `delegation` causes.
+    pub fn has_room_for(&self, delegation: &Delegation) -> bool {
+        let mut statement = self.statement.clone();
+        statement.raise_min_key_serial(delegation.node, delegation.key_serial);
+        revoke_random_key(&mut statement);
+        delegation.key_serial <= self.statement.get_min_key_serial(delegation.node)
+            || statement.compute_revocation_size() <= KeyStatement::MAX_REVOCATION_SIZE
+    }
+
     /// Makes the serial of `delegation` the minimum of its node.
     pub fn record_delegation(&mut self, &Delegation { node, verifying_key, key_serial, .. }: &Delegation) {
         self.statement.raise_min_key_serial(node, key_serial);
@@ -140,9 +149,7 @@ impl<'a> SignerState<'a> {
     pub fn save_files(mut self, root: &SecretKey) -> Result<(), ApiError> {
         let KeyStatement { party, first_root, .. } = self.statement;
         if self.statement.min_key_serials != self.initial_serials {
-            // A site and a root key from backups would raise a minimum to the same value again, which revokes nothing.
-            // Their statement lacks this random key, so the hosts refuse it.
-            self.statement.revoke_key(&SecretKey::generate(&mut OsRandom).derive_verifying_key());
+            revoke_random_key(&mut self.statement);
         }
         self.file.format_version = FORMAT_VERSION;
         self.file.revoked_keys.extend(self.statement.iter_revoked());
@@ -154,4 +161,10 @@ impl<'a> SignerState<'a> {
         replace_toml(&self.path, &self.file)?;
         self.file.statement.iter().try_for_each(|signed| replace_toml(&self.site.get_key_statement_file(party), signed))
     }
+}
+
+/// A site and a root key from backups would raise a minimum to the same value again, which revokes nothing.
+/// Their statement lacks this random key, so the hosts refuse it.
+fn revoke_random_key(statement: &mut KeyStatement) {
+    statement.revoke_key(&SecretKey::generate(&mut OsRandom).derive_verifying_key());
 }

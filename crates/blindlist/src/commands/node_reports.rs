@@ -27,6 +27,7 @@ pub struct NodeReports {
     /// On a site, what its files say about the link profiles.
     pub profile_listing: Option<ProfileListing>,
     cell_indices: BTreeMap<NodeId, usize>,
+    drained_frontends: Vec<NodeId>,
     /// Whether the directory is a cluster without a placement.
     pub is_loopback_cluster: bool,
 }
@@ -48,6 +49,7 @@ impl NodeReports {
                 nodes: nodes.collect(),
                 profile_listing: None,
                 cell_indices: cluster.read_cell_indices()?,
+                drained_frontends: Vec::new(),
                 is_loopback_cluster,
             });
         }
@@ -63,6 +65,7 @@ impl NodeReports {
         let profile_listing = Some(site.read_link_profiles()?.create_listing(plan.file.group_move));
         Ok(Self {
             cell_indices: plan.list_cell_indices(),
+            drained_frontends: plan.list_drained_frontends(),
             spec: plan.spec,
             nodes,
             profile_listing,
@@ -76,6 +79,7 @@ impl NodeReports {
             self.cell_indices.clone(),
             self.nodes.iter().map(|node| (node.node, node.report.as_ref())),
         )
+        .with_drained_frontends(&self.drained_frontends)
     }
 
     /// Returns each node with its host.

@@ -77,11 +77,11 @@ impl Arguments {
     fn run_step(&self, step: &RestartStep) -> Result<()> {
         // Two commands would otherwise act on the same verdict.
         let directory = File::open(&self.dir)?;
-        self.wait_until("not safe to stop", |_| {
-            directory
+        self.poll_condition("not safe to stop", || {
+            Ok(directory
                 .try_lock()
                 .err()
-                .map(|error| format!("cannot lock --dir against another rolling-restart: {error}"))
+                .map(|error| format!("cannot lock --dir against another rolling-restart: {error}")))
         })?;
         self.wait_until("not safe to stop", |reports| reports.create_checker().check_restart_safety(&step.nodes))?;
         let restart_time = Instant::now();
@@ -119,8 +119,16 @@ impl Arguments {
         failure: &str,
         mut get_unmet_condition: impl FnMut(&NodeReports) -> Option<String>,
     ) -> Result<()> {
+        self.poll_condition(failure, || Ok(get_unmet_condition(&NodeReports::query_nodes(&self.dir)?)))
+    }
+
+    fn poll_condition(
+        &self,
+        failure: &str,
+        mut get_unmet_condition: impl FnMut() -> Result<Option<String>>,
+    ) -> Result<()> {
         let deadline = Instant::now() + Duration::from_secs(self.timeout.into());
-        while let Some(unmet_condition) = get_unmet_condition(&NodeReports::query_nodes(&self.dir)?) {
+        while let Some(unmet_condition) = get_unmet_condition()? {
             ensure!(Instant::now() < deadline, "{failure} after {} s: {unmet_condition}", self.timeout);
             std::thread::sleep(POLL_INTERVAL);
         }

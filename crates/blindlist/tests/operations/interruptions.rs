@@ -122,3 +122,14 @@ fn operator_refuses_finished_link_profiles_until_it_has_moved_every_group() {
     let value = "{ profile_serial = 1, moved_groups = 1, draining_groups = 0 }";
     rehearsal.run_script(&format!("sed -i '1i group_move = {value}' a/g1/site.toml; {push}")).expect_exit_code(0);
 }
+
+#[test]
+fn hosts_get_no_directory_with_new_groups_before_those_are_ready() {
+    for heading in ["Add a cell", "Add a machine"] {
+        let rehearsal = if heading == "Add a cell" { Rehearsal::start("") } else { Rehearsal::start_pool() };
+        let read_directory = || rehearsal.read_files("hosts/a-0/g1/public/a-directory.toml");
+        let expected = read_directory();
+        rehearsal.run_script(&get_commands(heading).replace("blindlist status", "false")).expect_exit_code(1);
+        assert!(expected.len() == 1 && read_directory() == expected, "{heading}");
+    }
+}

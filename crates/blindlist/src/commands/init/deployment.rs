@@ -98,7 +98,8 @@ pub fn sign_site(site: &DeploymentDirectory, arguments: SignArguments) -> Result
         )));
     }
     delegations.iter().try_for_each(|delegation| print_delegation("signed", delegation))?;
-    print_line(format_args!("wrote {}", path.display())).map(|()| ExitCode::SUCCESS)
+    print_line(format_args!("wrote {}", path.display()))?;
+    Ok(site.describe_deferred_requests(&delegations).map_or(ExitCode::SUCCESS, report_partial_failure))
 }
 
 pub fn push_site(site: &DeploymentDirectory, arguments: PushArguments) -> Result<ExitCode> {

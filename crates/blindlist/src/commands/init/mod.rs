@@ -11,7 +11,7 @@ mod seed;
 use std::path::PathBuf;
 use std::process::ExitCode;
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, anyhow, ensure};
 use blindlist_deploy::config::read_toml;
 use blindlist_deploy::site::{DeploymentDirectory, KeyMode, RootKey, SiteFile, SitePlan, receive_request};
 use blindlist_protocol::{Delegation, NodeId, Party};
@@ -232,7 +232,8 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
             let ((plan, nodes), key) = (select_nodes(&site, &nodes)?, RootKey::read(&key.root_key)?);
             let delegations =
                 site.sign_delegations(&key, &plan, &nodes, validity.get_not_after(DEFAULT_DELEGATION_DAYS)?)?;
-            delegations.iter().try_for_each(|delegation| print_delegation("signed", delegation))
+            delegations.iter().try_for_each(|delegation| print_delegation("signed", delegation))?;
+            site.describe_deferred_requests(&delegations).map_or(Ok(()), |message| Err(anyhow!(message)))
         }
         InitStep::Install { nodes } => select_nodes(&site, &nodes)?.1.into_iter().try_for_each(|node| {
             print_delegation("installed", &site.install_delegation(node, read_clock().unix_seconds)?)

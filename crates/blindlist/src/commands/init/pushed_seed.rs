@@ -54,7 +54,12 @@ impl SeedArguments {
                 "{name} is a backup, which a publisher takes only with --restore; see `init restore`"
             );
         }
-        Ok(Some(PushedSeed { path, version: version.into(), starts_restore: self.restore }))
+        Ok(Some(PushedSeed {
+            path,
+            version: version.into(),
+            starts_restore: self.restore,
+            history_serial: manifest.get_history_serial(),
+        }))
     }
 }
 
