@@ -13,18 +13,6 @@ const MAX_SHARED_BYTES: usize = 64 << 20;
 /// Its short requests may hold as many whatever its long ones hold.
 const GUARANTEED_BYTES: usize = 256 << 10;
 
-/// Makes the allocator return each large buffer to the system when it is freed.
-///
-/// By default glibc raises this threshold after the first such buffer, and each thread's arena then keeps several.
-pub(super) fn fix_mmap_threshold() {
-    #[cfg(target_env = "gnu")]
-    #[allow(unsafe_code, reason = "mallopt has no safe wrapper")]
-    // SAFETY: `mallopt` takes no pointer and locks the allocator itself.
-    unsafe {
-        libc::mallopt(libc::M_MMAP_THRESHOLD, 256 << 10);
-    }
-}
-
 #[derive(Default)]
 struct Usage {
     request_count: usize,

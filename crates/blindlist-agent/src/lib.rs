@@ -40,7 +40,7 @@ pub struct Arguments {
 
 /// Runs the agent until a signal stops it.
 pub fn run_agent(arguments: Arguments) -> Result<()> {
-    backlog::fix_mmap_threshold();
+    blindlist_runtime::fix_mmap_threshold();
     let file = AgentFile::read(&arguments.config)?;
     let (config, initial_file) = (read_client_config(&file)?, file.clone());
     let mut listener = Listener::open(&file)?;
