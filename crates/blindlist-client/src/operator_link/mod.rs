@@ -32,6 +32,10 @@ use self::unverified::UnverifiedRequestLimiter;
 const MAX_GROUP_ATTEMPTS: usize = 64;
 /// A client with a ticket leaves a group after one member has refused it for between one and three times this.
 const CONFLICT_TIMEOUT: Duration = Duration::from_millis(400);
+/// For this many ticks a client keeps a ticket that both members had admitted and one has lost.
+///
+/// That member may have given the lease to a new client, which leaves because the other member refuses it.
+const MAX_RETENTION_TICKS: u32 = 32;
 /// This many handshakes without a status show that the client's address changes between its requests.
 const MAX_HANDSHAKE_COUNT: u32 = 3;
 /// How long a refused client stays with a group to fetch its newer directory, which may list a group with room.
@@ -60,6 +64,8 @@ pub(crate) struct OperatorLink {
     unverified_limiter: UnverifiedRequestLimiter,
     /// The ticket, and the sequence number of the first request that presents it.
     ticket: Option<(Ticket, u32)>,
+    /// For how many more ticks the client keeps `ticket` while only one member admits it.
+    remaining_retention_ticks: u32,
     /// When to give up on a group that has a full member.
     leave_time: Option<Time>,
     outage: OutageDetector,
@@ -105,6 +111,7 @@ impl OperatorLink {
             remaining_drain_ticks: 0,
             remaining_lag_trials: MAX_LAG_TRIAL_COUNT,
             ticket: None,
+            remaining_retention_ticks: 0,
             leave_time: None,
             has_left: false,
             is_joining: true,
@@ -132,9 +139,17 @@ impl OperatorLink {
 
     /// Returns whether every member has admitted the client under its ticket, so that they can answer for each other.
     pub fn has_common_ticket(&self) -> bool {
+        self.members.iter().all(|member| member.status.as_ref().is_some_and(|status| self.has_own_ticket(status)))
+    }
+
+    fn has_own_ticket(&self, status: &ResponseStatus) -> bool {
         let is_own = |offered: Ticket| self.ticket.is_some_and(|(ticket, _)| ticket.id == offered.id);
-        let mut admissions = self.members.iter().map(|member| member.status.as_ref().map(|status| status.admission));
-        admissions.all(|admission| matches!(admission, Some(Admission::Admitted(offered)) if is_own(offered)))
+        matches!(status.admission, Admission::Admitted(offered) if is_own(offered))
+    }
+
+    /// Returns whether the client ignores one member's refusal or offer of another lease.
+    fn is_ticket_retained(&self) -> bool {
+        self.remaining_retention_ticks > 0 && self.iter_statuses().any(|status| self.has_own_ticket(status))
     }
 
     /// Returns whether every group that was tried has refused the client.
@@ -235,7 +250,8 @@ impl OperatorLink {
         self.directory = directory;
         if let Some(index) = group_index {
             let is_drained = self.whole_directory.groups.iter().all(|group| group.index != index);
-            let can_try_others = self.members.len() > 1 && self.is_connected() && !self.directory.groups.is_empty();
+            let can_try_others =
+                self.members.len() > 1 && self.get_serving_mask() != 0 && !self.directory.groups.is_empty();
             self.remaining_drain_ticks = if is_drained && can_try_others && !is_leaving { MAX_DRAIN_TICKS } else { 0 };
         }
         if !self.has_left {
@@ -330,15 +346,16 @@ impl OperatorLink {
         if self.early_sequence == Some(sequence) && matches!(status.admission, Admission::Full(_)) {
             return;
         }
-        if let Admission::Admitted(offered) = status.admission {
+        let admission = member.status.insert(status).admission;
+        if let Admission::Admitted(offered) = admission {
             self.ticket = Some(match self.ticket {
                 Some((ticket, since)) if ticket.id == offered.id => (offered, since),
                 // The member has not seen the client's ticket yet, and will adopt it.
                 Some((ticket, since)) if is_sequence_after(since, sequence) => (ticket, since),
+                Some(retained) if self.is_ticket_retained() => retained,
                 _ => (offered, next_sequence),
             });
         }
-        member.status = Some(status);
     }
 
     /// Records the `body` of a fragment frame, while the slots name `version_number`.
@@ -366,6 +383,11 @@ impl OperatorLink {
         let statuses = self.members.iter().filter_map(|member| member.status.as_ref());
         self.is_group_failing |=
             self.directory.groups.len() > 1 && !self.has_left && self.outage.poll_departure(now, statuses, random);
+        if self.has_common_ticket() {
+            self.remaining_retention_ticks = MAX_RETENTION_TICKS;
+        } else if self.iter_statuses().any(|status| !self.has_own_ticket(status)) {
+            self.remaining_retention_ticks = self.remaining_retention_ticks.saturating_sub(1);
+        }
         let is_group_silent = self.members.iter().all(|member| member.is_silent) && self.directory.groups.len() > 1;
         if self.has_left || is_group_silent && self.members.len() == 1 {
             // A group that is down may have room, so it does not count towards a full service.
@@ -375,7 +397,7 @@ impl OperatorLink {
             self.join_next_group(random);
         } else if self.update_trial(intent == Intent::Query, other_number, random) {
             self.leave_time = None;
-        } else if !self.members.iter().any(Member::is_full) {
+        } else if !self.members.iter().any(Member::is_full) || self.is_ticket_retained() {
             self.leave_time = None;
             if self.is_connected() {
                 self.full_group_count = 0;
@@ -494,7 +516,7 @@ impl OperatorLink {
 
     fn join_group(&mut self, position: usize) {
         (self.trial, self.early_sequence, self.is_group_failing) = (None, None, false);
-        self.remaining_drain_ticks = 0;
+        (self.remaining_drain_ticks, self.remaining_retention_ticks) = (0, 0);
         self.outage.restart_timeout();
         let group = &self.directory.groups[position];
         self.members = (0..group.frontends.len()).map(|member_index| self.create_member(group, member_index)).collect();

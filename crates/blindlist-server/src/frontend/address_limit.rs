@@ -48,15 +48,18 @@ impl AddressLimit {
     /// Returns the leases of all addresses in `group`.
     pub fn count_leases(&self, group: AddressGroup) -> usize {
         let addresses = [false, true].map(|is_public| ClientAddress { group, is_public });
-        addresses.iter().map(|address| self.lease_counts[address.get_counter_index()] as usize).sum()
+        addresses.iter().map(|address| self.count_address_leases(*address)).sum()
     }
 
-    /// Returns whether `address` may take one more lease while `total_count` are taken.
-    pub fn has_capacity(&self, address: ClientAddress, total_count: usize) -> bool {
+    /// Returns whether `address` may take one more lease, if other addresses have taken `other_count` before it.
+    pub fn has_capacity(&self, address: ClientAddress, other_count: usize) -> bool {
         let fair_share = MIN_FAIR_SHARE.max(self.capacity / FAIR_SHARE_DIVISOR);
         !address.is_public
-            || total_count < self.capacity / 2
-            || (self.lease_counts[address.get_counter_index()] as usize) < fair_share
+            || self.count_address_leases(address) < fair_share.max((self.capacity / 2).saturating_sub(other_count))
+    }
+
+    pub fn count_address_leases(&self, address: ClientAddress) -> usize {
+        self.lease_counts[address.get_counter_index()] as usize
     }
 
     /// Records that a lease has passed from the address `previous` to `next`.

@@ -3,20 +3,82 @@
 //! The operator then admits as many clients as with all groups, and only when a group is really missing. The links to the
 //! workers keep their size, and drop what exceeds it by priority, so that every client loses the same share.
 //!
+//! When a group returns, its clients get time to move back. The leases that still exceed the limit then end.
+//!
 //! A frontend that has lost the stores, while its workers still get new versions, is such a group. It grants no lease, since
 //! a new client may already have one of those versions. All clients are refused alike, so that marks no device.
+//! A frontend that has not served a version yet grants none either, if another cell exists.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 use std::time::Duration;
 
 use blindlist_protocol::messages::control::GroupCounts;
-use blindlist_protocol::{OperatorSettings, STORE_COUNT, VersionKey};
+use blindlist_protocol::{LinkProfile, OperatorSettings, STORE_COUNT, VersionKey};
 use blindlist_runtime::Time;
 
 /// A group holds at most this many times `leases_per_group`. More would saturate the frontend's thread.
 const MAX_LEASE_FACTOR: usize = 2;
 /// A store's counts are ignored once another store's are this many control ticks newer.
 const MAX_AGE_TICKS: u32 = 10;
+/// A client tries to return to its first group within half of that group's absence, and within this range of its ticks.
+const RETURN_TICKS: (u32, u32) = (6, 120);
+
+/// One pass over the lease indices after the limit has fallen, which ends the surplus leases.
+///
+/// It starts at the highest index, so that both members end the same leases, and those that were taken over go first.
+pub(super) struct SurplusSweep {
+    limit: usize,
+    max_count: usize,
+    /// When the limit last rose.
+    raise_time: Time,
+    start_time: Time,
+    /// The indices from here on have been visited.
+    next_index: usize,
+    /// The pass takes about one client tick.
+    step: usize,
+    request_interval: Duration,
+    lease_timeout: Duration,
+}
+
+impl SurplusSweep {
+    /// Tickets can restore up to `max_count` leases after a start, so that counts as the first limit.
+    pub fn new(link_profile: &LinkProfile, settings: &OperatorSettings, max_count: usize, now: Time) -> Self {
+        Self {
+            limit: max_count,
+            max_count,
+            raise_time: now,
+            start_time: now,
+            next_index: 0,
+            step: settings.get_leases_per_batch(link_profile),
+            request_interval: link_profile.request_interval(),
+            lease_timeout: link_profile.get_lease_timeout(),
+        }
+    }
+
+    /// Returns whether the limit has fallen, and the pass has not started yet.
+    pub fn is_waiting(&self, now: Time) -> bool {
+        now < self.start_time
+    }
+
+    /// Returns the lease indices to visit in this batch tick.
+    pub fn advance_tick(&mut self, now: Time, limit: usize) -> Range<usize> {
+        if limit > self.limit {
+            self.raise_time = now;
+        } else if limit < self.limit {
+            let (min_time, max_time) = (self.request_interval * RETURN_TICKS.0, self.request_interval * RETURN_TICKS.1);
+            // The move takes up to three ticks, and the lease that it leaves behind has to time out.
+            self.start_time = now + ((now - self.raise_time) / 2).clamp(min_time, max_time) + 2 * self.lease_timeout;
+            self.next_index = self.max_count;
+        }
+        self.limit = limit;
+        let end = self.next_index;
+        if !self.is_waiting(now) && end > limit {
+            self.next_index = end.saturating_sub(self.step);
+        }
+        self.next_index..end
+    }
+}
 
 pub(super) struct LeaseLimit {
     own_count: usize,
@@ -27,6 +89,10 @@ pub(super) struct LeaseLimit {
     reports: [Option<(Time, GroupCounts)>; STORE_COUNT],
     /// While no store reports, the versions that the workers held when that began.
     last_held_versions: Option<BTreeSet<VersionKey>>,
+    /// Whether the frontend has listed a version since its start.
+    pub has_served: bool,
+    /// The groups of the frontend's cell.
+    pub cell_group_count: usize,
 }
 
 impl LeaseLimit {
@@ -41,6 +107,8 @@ impl LeaseLimit {
             max_age,
             reports: [None; STORE_COUNT],
             last_held_versions: None,
+            has_served: false,
+            cell_group_count: settings.groups_per_cell,
         }
     }
 
@@ -52,6 +120,9 @@ impl LeaseLimit {
     /// Returns the limit, given the versions that the workers hold. Runs in every control tick.
     pub fn update_limit(&mut self, now: Time, mut held_versions: impl Iterator<Item = VersionKey> + Clone) -> usize {
         let mut reports = self.reports.iter().flatten();
+        if !self.has_served && reports.clone().any(|(_, counts)| counts.total_count as usize > self.cell_group_count) {
+            return 0;
+        }
         if reports.clone().any(|(time, _)| now - *time <= self.max_age) {
             self.last_held_versions = None;
         } else if reports.any(|(_, counts)| counts.total_count > 1) {
@@ -64,7 +135,7 @@ impl LeaseLimit {
     }
 
     /// Follows the store that hears the most groups, since another may itself be cut off.
-    fn get_limit(&self) -> usize {
+    pub fn get_limit(&self) -> usize {
         let limits = self.reports.iter().flatten().map(|(_, counts)| {
             (self.own_count * counts.total_count as usize).div_ceil(counts.responsive_count.max(1) as usize)
         });
@@ -85,6 +156,7 @@ mod tests {
         for (total_count, expected) in [(2, [true, true, false, true]), (1, [true; 4])] {
             let (mut limit, counts) =
                 (LeaseLimit::new(&settings), GroupCounts { total_count, responsive_count: total_count });
+            limit.has_served = true;
             limit.handle_counts(get_time(0), 0, counts);
             let is_granting = [(0, 1), (2, 2), (3, 3), (4, 3)].map(|(seconds, version)| {
                 if seconds == 4 {
@@ -93,6 +165,18 @@ mod tests {
                 limit.update_limit(get_time(seconds), [[version; 8]].into_iter()) > 0
             });
             assert_eq!(is_granting, expected);
+        }
+    }
+
+    #[test]
+    fn frontend_that_has_never_served_grants_no_lease_if_another_cell_exists() {
+        let settings = DeploymentSpec::new(Profile::Fleet, 1000).unwrap().settings;
+        for (has_served, cell_count, expected) in [(false, 1, true), (false, 2, false), (true, 2, true)] {
+            let mut limit = LeaseLimit { has_served, ..LeaseLimit::new(&settings) };
+            let total_count = cell_count * settings.groups_per_cell as u32;
+            limit.handle_counts(Time(0), 0, GroupCounts { total_count, responsive_count: total_count });
+            let is_granting = limit.update_limit(Time(0), std::iter::empty()) > 0;
+            assert_eq!(is_granting, expected, "has_served={has_served} cell_count={cell_count}");
         }
     }
 

@@ -19,7 +19,7 @@ use super::address_limit::{AddressLimit, ClientAddress};
 enum LeasePriority {
     /// The client has not presented the ticket, and may have adopted the other member's.
     Offered,
-    /// The lease was granted in the grace period after a start.
+    /// The lease was granted in a grace period.
     Provisional,
     Confirmed,
 }
@@ -61,13 +61,16 @@ pub(super) struct LeaseTable {
     pub own_count: usize,
     /// A client without a ticket gets a lease only while fewer are taken.
     pub limit: usize,
+    /// Whether tickets may take more than `own_count` leases outside a grace period.
+    pub allows_surplus: bool,
     pub address_limit: AddressLimit,
     mac_key: [u8; 32],
     /// The second member offers the upper half of the free indices, so that the members rarely offer the same one.
     offers_upper_half: bool,
-    /// Until then, new leases yield to the tickets of clients from before a restart.
+    /// Until then the table may lack admitted clients, so new leases yield to their tickets.
     grace_end: Time,
-    ticket_lifetime: Duration,
+    last_request_time: Time,
+    lease_timeout: Duration,
     random: Box<dyn Random>,
 }
 
@@ -89,16 +92,18 @@ impl LeaseTable {
             free_indices: (0..max_count as u32).collect(),
             own_count,
             limit: own_count,
+            allows_surplus: true,
             address_limit: AddressLimit::new(own_count),
             mac_key: blake3::derive_key("blindlist ticket v1", &encode(&(ticket_key, group_index, profile_serial))),
             offers_upper_half: member_index > 0,
             grace_end: now.time + lease_timeout,
-            ticket_lifetime: 4 * lease_timeout,
+            last_request_time: now.time,
+            lease_timeout,
             random,
         }
     }
 
-    /// Returns the leases that may be taken now. A lower `limit` ends none.
+    /// Returns the leases that may be taken now. A lower `limit` does not end any at once.
     pub fn get_capacity(&self) -> usize {
         self.own_count.max(self.limit).max(self.count_leases())
     }
@@ -113,6 +118,13 @@ impl LeaseTable {
 
     pub fn prefetch_holder(&self, lease_index: u32) {
         self.holders.get(lease_index as usize).inspect(|holder| prefetch_value(*holder));
+    }
+
+    /// Starts a grace period if no client was heard for a while, as in a partition or a pause. Leases time out then.
+    pub fn record_request(&mut self, now: Time) {
+        if now - std::mem::replace(&mut self.last_request_time, now) > self.lease_timeout / 2 {
+            self.grace_end = now + self.lease_timeout;
+        }
     }
 
     /// Decides on the lease of a session that holds `current` and presents `ticket`.
@@ -136,14 +148,20 @@ impl LeaseTable {
                 return Grant { lease_index: current, displaced_session: None };
             }
         }
-        let has_capacity = current.is_some() || self.address_limit.has_capacity(requester.address, self.count_leases());
-        // A ticket does not lift the limit, since one address could collect many. A reconnection adds no lease to it.
+        let other_count = self.count_leases() - self.address_limit.count_address_leases(requester.address);
+        let has_capacity = current.is_some() || self.address_limit.has_capacity(requester.address, other_count);
+        // A ticket does not lift the limit, since one address could collect many. But admitted clients return in any
+        // order, so in a grace period each address counts as the first. A reconnection adds no lease to the address.
+        let is_return =
+            |ticket: &Ticket| self.is_returning(now, ticket) && self.address_limit.has_capacity(requester.address, 0);
         let is_reconnection = |ticket: &Ticket| {
             self.get_holder(ticket.lease_index).is_some_and(|held| held.requester.address == requester.address)
         };
-        if let Some(ticket) =
-            ticket.filter(|ticket| (has_capacity || is_reconnection(ticket)) && self.is_ticket_accepted(now, ticket))
-        {
+        let is_within_limit = |ticket: &Ticket| has_capacity || is_return(ticket) || is_reconnection(ticket);
+        // After a group's return, some indices below `own_count` are free although the group is full.
+        let has_room = current.is_some() || self.allows_surplus || self.count_leases() < self.own_count;
+        let is_accepted = |ticket: &Ticket| is_within_limit(ticket) && self.is_ticket_accepted(now, ticket, has_room);
+        if let Some(ticket) = ticket.filter(is_accepted) {
             if let Some(lease_index) = current {
                 self.release_lease(lease_index);
             }
@@ -154,7 +172,7 @@ impl LeaseTable {
                 displaced_session: displaced.map(|holder| holder.requester.session_index),
             };
         }
-        let can_allocate = current.is_none() && has_capacity && self.count_leases() < self.limit;
+        let can_allocate = current.is_none() && has_capacity;
         let lease_index = if can_allocate { self.allocate_lease(requester) } else { current };
         Grant { lease_index, displaced_session: None }
     }
@@ -165,11 +183,11 @@ impl LeaseTable {
 
     /// Returns a fresh ticket for the holder of `lease_index`.
     pub fn issue_ticket(&self, now: Now, lease_index: u32) -> Option<Ticket> {
-        let holder = self.get_holder(lease_index)?;
+        let (holder, lifetime) = (self.get_holder(lease_index)?, 4 * self.lease_timeout);
         let ticket = Ticket {
             id: holder.ticket_id,
             lease_index,
-            not_after: now.unix_seconds.saturating_add(self.ticket_lifetime.as_secs()).try_into().unwrap_or(u32::MAX),
+            not_after: now.unix_seconds.saturating_add(lifetime.as_secs()).try_into().unwrap_or(u32::MAX),
             is_provisional: now.time < self.grace_end && holder.priority < LeasePriority::Confirmed,
             mac: ByteArray::default(),
         };
@@ -185,10 +203,16 @@ impl LeaseTable {
         now.unix_seconds <= ticket.not_after.into() && bool::from(self.compute_mac(ticket).0.ct_eq(&ticket.mac.0))
     }
 
-    /// Returns whether `ticket` is valid and names a lease that it may take.
-    fn is_ticket_accepted(&self, now: Now, ticket: &Ticket) -> bool {
-        let is_available = |holder: &Option<Holder>| {
-            holder.is_none_or(|held| held.priority < get_ticket_priority(ticket) || held.ticket_id == ticket.id)
+    /// Returns whether `ticket` may be that of an admitted client whose lease the table has lost.
+    fn is_returning(&self, now: Now, ticket: &Ticket) -> bool {
+        now.time < self.grace_end && !ticket.is_provisional
+    }
+
+    /// Returns whether `ticket` is valid and names a lease that it may take. A free lease needs `has_room`.
+    fn is_ticket_accepted(&self, now: Now, ticket: &Ticket, has_room: bool) -> bool {
+        let is_available = |holder: &Option<Holder>| match holder {
+            None => has_room || self.is_returning(now, ticket),
+            Some(held) => held.priority < get_ticket_priority(ticket) || held.ticket_id == ticket.id,
         };
         self.holders.get(ticket.lease_index as usize).is_some_and(is_available) && self.is_valid(now, ticket)
     }
@@ -205,8 +229,11 @@ impl LeaseTable {
         previous
     }
 
-    /// Offers a random free lease. If a client could predict it, that client could take it with an old ticket.
+    /// Offers a random free lease within `limit`. If a client could predict it, that client could take it with an old ticket.
     pub fn allocate_lease(&mut self, requester: LeaseRequester) -> Option<u32> {
+        if self.count_leases() >= self.limit {
+            return None;
+        }
         // A client that comes from a dead group reaches the second member a tick later. Spare indices prevent most conflicts.
         let index_count = if self.limit > self.own_count { self.holders.len() } else { self.limit };
         let highest_index = *self.free_indices.range(..index_count as u32).next_back()?;
@@ -294,6 +321,22 @@ mod tests {
         assert!(matches!((expected, own), (Some(0..2), Some(2..4))));
         assert_eq!(second.grant_lease(get_now(20), create_requester(5), own, ticket).lease_index, expected);
         assert_eq!(second.count_leases(), 1);
+    }
+
+    #[test]
+    fn collected_tickets_give_an_address_half_of_the_leases_at_most_and_only_in_a_grace_period() {
+        let mut issuer = create_table(1200, (0, 0), 0);
+        let tickets = Vec::from_iter((0..1200).map(|session_index| admit_session(&mut issuer, 20, session_index)));
+        let address = ClientAddress::new([203, 0, 113, 1].into(), AddressGroup::from_hash(1));
+        for (seconds, expected) in [(22, 600), (32, 256)] {
+            let mut table = create_table(1200, (0, 0), 21);
+            for (session_index, &ticket) in (0..).zip(&tickets) {
+                let other = create_requester(session_index);
+                let requester = if session_index < 500 { other } else { LeaseRequester { address, ..other } };
+                table.grant_lease(get_now(seconds), requester, None, ticket);
+            }
+            assert_eq!(table.address_limit.count_address_leases(address), expected);
+        }
     }
 
     #[test]

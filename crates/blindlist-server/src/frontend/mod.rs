@@ -35,7 +35,7 @@ use zerocopy::FromBytes;
 use self::address_limit::ClientAddress;
 use self::clients::{ClientSet, IndexList};
 use self::directories::{Directories, load_directories};
-use self::lease_limit::LeaseLimit;
+use self::lease_limit::{LeaseLimit, SurplusSweep};
 use self::leases::LeaseTable;
 pub use self::margin::MarginHistogram;
 pub use self::report::{DirectorySummary, FrontendCounters, FrontendReport, RefusalCounters, ServedVersion};
@@ -65,6 +65,7 @@ pub struct Frontend {
     directories: Directories,
     lease_capacity: u32,
     lease_limit: LeaseLimit,
+    surplus_sweep: SurplusSweep,
     reply_timeout: Duration,
     deadline_margin: MarginHistogram,
     /// The frontend's index within its group.
@@ -122,6 +123,7 @@ impl Frontend {
             workers,
             directories: load_directories(config, &trust, now)?,
             lease_capacity: settings.leases_per_group,
+            surplus_sweep: SurplusSweep::new(link_profile, settings, lease_limit.max_count, now.time),
             lease_limit,
             reply_timeout: settings.reply_timeout(),
             deadline_margin: MarginHistogram::default(),
@@ -147,10 +149,10 @@ impl Frontend {
 
     /// Adopts the workers of the cell in `config`.
     fn update_cell(&mut self, config: &NodeConfig, now: Time) -> Result<(), ConfigError> {
-        let (links, assignment) =
-            (list_batch_links(config, self.keys.trust())?, config.get_cell_settings()?.get_assignment());
+        let (links, settings) = (list_batch_links(config, self.keys.trust())?, config.get_cell_settings()?);
+        self.lease_limit.cell_group_count = settings.groups_per_cell;
         self.links.set_batch_links(&links, now);
-        self.workers.set_links(&links, assignment);
+        self.workers.set_links(&links, settings.get_assignment());
         Ok(())
     }
 
@@ -247,11 +249,21 @@ impl Frontend {
     fn process_batch(&mut self, now: Now, tick: u64, output: &mut dyn Transmit) {
         let first_skipped_tick = self.clients.get_next_tick();
         let batch = self.clients.take_batch(now.time, tick);
+        self.workers.set_lease_count(self.clients.leases.count_leases());
         self.workers.dispatch_keys(now.time, batch, |address| self.clients.is_answer_awaited(address));
         self.send_keys(now, output);
         self.seal_responses(now, first_skipped_tick, tick);
         self.listener.send_handshake_replies(now, &mut self.pacer);
         self.pacer.schedule_batch(self.links.batch_schedule.get_deadline(tick));
+    }
+
+    fn end_surplus_leases(&mut self, now: Time) {
+        let limit = self.lease_limit.get_limit();
+        for session_index in self.clients.end_surplus_leases(self.surplus_sweep.advance_tick(now, limit), limit) {
+            self.update_periodic_flag(session_index);
+        }
+        self.clients.leases.allows_surplus =
+            limit > self.clients.leases.own_count || self.surplus_sweep.is_waiting(now);
     }
 
     fn send_keys(&mut self, now: Now, output: &mut dyn Transmit) {
@@ -296,11 +308,13 @@ impl Node for Frontend {
             for id in self.clients.remove_silent_sessions(now.time) {
                 self.listener.close_session(id);
             }
+            self.end_surplus_leases(now.time);
         }
         self.send_keys(now, output);
         self.pacer.send_due_datagrams(now.time, output);
         if self.links.control_schedule.poll_tick(now.time).is_some() {
             self.keys.begin_tick(now.time);
+            self.lease_limit.has_served |= self.versions.get_issue_time(now.time).is_some();
             self.clients
                 .set_lease_limit(self.lease_limit.update_limit(now.time, self.workers.health.iter_held_versions()));
             self.versions.advance_rollouts(now, &self.workers.health);

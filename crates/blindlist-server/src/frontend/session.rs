@@ -16,7 +16,8 @@ pub(super) struct ClientSession {
     pub lease_index: Option<u32>,
     /// Whether the client has presented the ticket of that lease. This copy spares the sweep a cache miss.
     pub is_lease_confirmed: bool,
-    /// The ticket that last took this session's lease. Two clients with copies of it would otherwise take turns for ever.
+    /// The ticket that last took this session's lease, or whose lease was surplus. The session cannot use it, since two
+    /// clients with copies of it would take turns for ever.
     pub displacing_ticket_id: Option<[u8; 8]>,
     /// Set while the session receives a response in every tick.
     pub phase: Option<Phase>,

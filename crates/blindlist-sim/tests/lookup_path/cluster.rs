@@ -124,9 +124,14 @@ impl Cluster {
     }
 
     pub fn add_clients(&mut self, count: usize) {
+        self.add_clients_at(count, |index| ((0x0a01_0000 + index as u32).to_be_bytes(), 1).into());
+    }
+
+    /// `get_address` takes a client's index.
+    pub fn add_clients_at(&mut self, count: usize, get_address: impl Fn(usize) -> SocketAddr) {
         for _ in 0..count {
             let (config, (sender, receiver)) = (self.deployment.get_client_config(), mpsc::channel());
-            let address = SocketAddr::from(((0x0a01_0000 + self.clients.len() as u32).to_be_bytes(), 1));
+            let address = get_address(self.clients.len());
             let host = self.world.add_host(&[address], move |context| {
                 let options = ClientOptions { cache_capacity: 0, ..ClientOptions::default() };
                 let (node, checker) =
@@ -150,6 +155,18 @@ impl Cluster {
     pub fn get_frontend_report(&mut self, operator: Operator, index: usize) -> FrontendReport {
         let host = self.get_host(operator, Role::Frontend, index);
         self.world.with_node(host, |frontend: &mut Frontend, now| frontend.get_status(now)).unwrap()
+    }
+
+    /// Gives the frontends of `operator` the `directory` of A.
+    pub fn reload_frontends(&mut self, operator: Operator, directory: Signed<Directory>) {
+        let mut deployment = (*self.deployment).clone();
+        deployment.directories[0] = directory;
+        for (index, host) in self.list_hosts(operator, Role::Frontend).into_iter().enumerate() {
+            let config = deployment.get_node_config(NodeId::new(operator, Role::Frontend, index));
+            self.world.with_node(host, |frontend: &mut Frontend, now| {
+                frontend.reload(&config, &deployment.secrets[&config.node], now).unwrap()
+            });
+        }
     }
 
     pub fn get_client_status(&self, client_index: usize) -> ClientStatus {

@@ -11,7 +11,6 @@ use blindlist_protocol::{
 };
 use blindlist_runtime::simulation::Crash;
 use blindlist_runtime::{Disk, InlineExecutor, Random, SeededRandom, lock};
-use blindlist_server::Frontend;
 
 use crate::cluster::{Cluster, SECOND, create_spec};
 use crate::mirror::{TestMirror, run_loader};
@@ -27,18 +26,6 @@ fn create_directory(cluster: &Cluster, serial: u32, group_index: u32) -> Signed<
     directory.sign_with_endpoints(endpoints.into(), &cluster.deployment.root_secrets[0])
 }
 
-/// Gives the frontends of `operator` the `directory` of A.
-fn reload_frontends(cluster: &mut Cluster, operator: Operator, directory: Signed<Directory>) {
-    let mut deployment = (*cluster.deployment).clone();
-    deployment.directories[0] = directory;
-    for (index, host) in cluster.list_hosts(operator, Role::Frontend).into_iter().enumerate() {
-        let config = deployment.get_node_config(NodeId::new(operator, Role::Frontend, index));
-        cluster.world.with_node(host, |frontend: &mut Frontend, now| {
-            frontend.reload(&config, &deployment.secrets[&config.node], now).unwrap()
-        });
-    }
-}
-
 /// Starts a client whose file lists A's group 0. Each operator has the directory of A with the given serial and group.
 fn start_cluster(directories: [(u32, u32); 2]) -> Cluster {
     start_cluster_with_tick(30 * SECOND, directories)
@@ -51,7 +38,7 @@ fn start_cluster_with_tick(tick: Duration, directories: [(u32, u32); 2]) -> Clus
     let mut cluster = Cluster::start(&spec, 1);
     for (operator, (serial, group_index)) in Operator::BOTH.into_iter().zip(directories) {
         let directory = create_directory(&cluster, serial, group_index);
-        reload_frontends(&mut cluster, operator, directory);
+        cluster.reload_frontends(operator, directory);
     }
     std::rc::Rc::make_mut(&mut cluster.deployment).directories[0] = create_directory(&cluster, 1, 0);
     cluster.add_clients(1);
@@ -182,7 +169,7 @@ fn new_links_spread_over_the_groups_that_the_configured_directory_lacks() {
     let deployment_id = cluster.deployment.directories[0].get_unverified().deployment;
     let directory = cluster.deployment.topologies[0].create_directory(deployment_id, 2, u64::MAX);
     let signed = Signed::sign(directory, &cluster.deployment.root_secrets[0]);
-    Operator::BOTH.into_iter().for_each(|operator| reload_frontends(&mut cluster, operator, signed.clone()));
+    Operator::BOTH.into_iter().for_each(|operator| cluster.reload_frontends(operator, signed.clone()));
     let groups: BTreeSet<_> = (0..20).map(|_| *change_network(&mut cluster, &[]).last().unwrap()).collect();
     assert_eq!(groups.len(), GROUP_COUNT);
 }
@@ -215,7 +202,7 @@ fn offer_silent_address(cluster: &mut Cluster, serial: u32, member_indices: &[us
             SocketAddr::new(address.ip(), address.port() + member_index as u16);
     }
     let signed = directory.sign_with_endpoints(BTreeMap::new(), &cluster.deployment.root_secrets[0]);
-    reload_frontends(cluster, Operator::A, signed);
+    cluster.reload_frontends(Operator::A, signed);
 }
 
 /// Returns the client's requests to `address` in each of `period_count` periods of 64 ticks. `begin_period` gets each index.

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use blindlist_protocol::{DeploymentSpec, Operator, Profile, Role};
+use blindlist_protocol::{DeploymentSpec, Operator, Profile, Role, Signed};
 use blindlist_runtime::simulation::{Crash, HostId};
 
 use crate::cluster::{Cluster, SECOND, create_spec};
@@ -139,4 +139,34 @@ fn clients_keep_their_group_after_a_tick_without_a_network() {
     assert!(count_on_time_slots(&mut cluster, TICK + DEADLINE).iter().all(|&count| count > 0));
     cluster.world.run_for(2 * TICK);
     assert_eq!([0, 1, 2].map(|index| count_leases(&mut cluster, index)), lease_counts);
+}
+
+#[test]
+fn group_with_a_dead_member_drains_without_a_lost_slot() {
+    let mut cluster = start_cluster(&create_group_spec(2, 60), 40, 5);
+    cluster.world.crash_host(list_first_group(&cluster)[1], Crash::Kill);
+    cluster.world.run_for(3 * TICK);
+    let failed_count = crate::count_failed_slots(&cluster);
+    let mut directory = cluster.deployment.directories[0].get_unverified().clone();
+    directory.serial += 1;
+    directory.groups.remove(0);
+    cluster.reload_frontends(Operator::A, Signed::sign(directory, &cluster.deployment.root_secrets[0]));
+    cluster.world.run_for(10 * TICK);
+    assert_eq!((count_leases(&mut cluster, 1), crate::count_failed_slots(&cluster)), (40, failed_count));
+}
+
+#[test]
+fn full_service_admits_as_many_clients_after_the_return_of_a_group_as_before_its_loss() {
+    let (mut spec, tick) = (create_group_spec(2, 40), 4 * SECOND);
+    spec.generation.request_interval_ms = tick.as_millis() as u32;
+    let mut cluster = Cluster::start(&spec, 6);
+    cluster.add_clients(240);
+    cluster.world.run_for(10 * tick);
+    kill_first_group(&mut cluster);
+    cluster.world.run_for(8 * tick);
+    assert!(count_leases(&mut cluster, 1) > 70);
+    list_first_group(&cluster).into_iter().for_each(|host| cluster.world.start_host(host));
+    cluster.world.run_for(20 * tick);
+    let lease_counts = [0, 1, 2, 3].map(|index| cluster.get_frontend_report(Operator::A, index).lease_count);
+    assert!(lease_counts.iter().all(|count| (38..=40).contains(count)), "{lease_counts:?}");
 }

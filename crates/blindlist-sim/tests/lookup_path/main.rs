@@ -8,6 +8,7 @@ mod directories;
 mod downloads;
 mod failover;
 mod group_loss;
+mod lease_recovery;
 mod link_identity;
 mod located;
 mod manual_client;

@@ -1,5 +1,7 @@
 //! The lease and the phase that a session's request headers obtain, and their end.
 
+use std::ops::Range;
+
 use blindlist_protocol::messages::client::{Intent, RequestHeader};
 use blindlist_protocol::messages::is_sequence_after;
 use blindlist_runtime::{Now, Time};
@@ -20,6 +22,7 @@ impl ClientSet {
             return None;
         }
         session.acknowledged_sequence = Some(header.sequence);
+        self.leases.record_request(now.time);
         if header.intent == Intent::Release {
             self.release_lease(session_index);
             return None;
@@ -97,6 +100,19 @@ impl ClientSet {
         if session.lease_index.is_none() {
             self.revoke_lease(session_index);
         }
+    }
+
+    /// Ends the highest of `lease_indices` while more than `limit` leases are taken, and returns their sessions' indices.
+    pub fn end_surplus_leases(&mut self, lease_indices: Range<usize>, limit: usize) -> Vec<u32> {
+        let holders = lease_indices.rev().filter_map(|lease_index| self.leases.get_holder(lease_index as u32));
+        let surplus = Vec::from_iter(holders.take(self.leases.count_leases().saturating_sub(limit)));
+        for Holder { ticket_id, requester, .. } in &surplus {
+            self.release_lease(requester.session_index);
+            if let Some(session) = self.get_session(requester.session_index) {
+                (session.displacing_ticket_id, session.is_lease_confirmed) = (Some(*ticket_id), false);
+            }
+        }
+        surplus.iter().map(|holder| holder.requester.session_index).collect()
     }
 
     /// Stops the session's responses.

@@ -84,6 +84,8 @@ pub(super) struct ClientSet {
     batch_interval: Duration,
     /// Until this tick, requests that queued up during skipped ticks may fill the batches.
     recovery_end_tick: u64,
+    /// Until this tick, requests may have waited in the socket for longer than the deadline.
+    stale_end_tick: u64,
 }
 
 impl ClientSet {
@@ -139,6 +141,7 @@ impl ClientSet {
             last_tick_time: None,
             batch_interval: settings.batch_interval(),
             recovery_end_tick: 0,
+            stale_end_tick: 0,
         }
     }
 

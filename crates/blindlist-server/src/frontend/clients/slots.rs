@@ -15,8 +15,11 @@ use crate::frontend::requests::{DueSlot, PendingRequests, Request, Slot};
 use crate::frontend::session::ClientSession;
 use crate::frontend::workers::{SlotAnswers, SlotKeys, Workers};
 
+/// The batch ticks in which a frontend reads what its socket has queued during a pause.
+const STALE_TICK_COUNT: u64 = 2;
+
 impl ClientSet {
-    /// Stores a slot, unless it is repeated, its request is answered or over the rate, or its session has no batch.
+    /// Stores a slot, unless it is stale or repeated, its request is answered or over the rate, or its session has no batch.
     pub fn handle_slot(
         &mut self,
         now: Time,
@@ -25,6 +28,10 @@ impl ClientSet {
         version: Option<VersionKey>,
         keys: Vec<u8>,
     ) {
+        // Slots that have waited out a pause would displace current ones at the workers, also those of the other member.
+        if self.has_paused(now) || self.next_tick < self.stale_end_tick {
+            return;
+        }
         // The datagram with the request's header may be lost or late.
         let sequence = header.sequence.get();
         let is_querying = |session: &&mut ClientSession| {
@@ -122,6 +129,9 @@ impl ClientSet {
         if tick > self.next_tick {
             self.recovery_end_tick = tick + self.timing.delay;
         }
+        if self.has_paused(now) {
+            self.stale_end_tick = tick + 1 + STALE_TICK_COUNT;
+        }
         // After skipped ticks, the requests of their phases still go out if they can be on time.
         let first_tick = self.next_tick.max(tick.saturating_sub(self.timing.delay / 2 + self.timing.slack));
         (self.next_tick, self.last_tick_time) = (tick + 1, Some(now));
@@ -175,6 +185,11 @@ impl ClientSet {
         if let Some(session) = &mut self.sessions[session_index as usize] {
             self.buffers.pending_requests.extend(session.pending.take_if(|pending| pending.is_empty()));
         }
+    }
+
+    /// Returns whether no batch tick has run for longer than the deadline.
+    fn has_paused(&self, now: Time) -> bool {
+        self.last_tick_time.is_some_and(|time| now - time > self.deadline)
     }
 
     /// Queues one waiting request of each reserved or unreserved session in the phase of `tick`.

@@ -106,6 +106,13 @@ impl Workers {
         self.health.set_workers(&node_indices, assignment);
     }
 
+    /// Records how many leases the group has taken.
+    pub fn set_lease_count(&mut self, lease_count: usize) {
+        if let Dispatcher::Pool(pool) = &mut self.dispatcher {
+            pool.lease_count = lease_count;
+        }
+    }
+
     pub fn handle_status(&mut self, node_index: usize, status: WorkerStatus) {
         self.health.handle_status(self.get_worker_index(node_index), status);
     }

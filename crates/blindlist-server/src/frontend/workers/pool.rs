@@ -3,11 +3,11 @@
 //! The repetition leaks nothing. The operator cannot tell real keys from dummies, and its links have a constant size.
 
 use std::cmp::Reverse;
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use blindlist_protocol::messages::batch::{BatchLayout, KeyHeader, SlotAddress};
-use blindlist_protocol::{LinkProfile, OperatorSettings, SecretKey, encode};
+use blindlist_protocol::{LinkProfile, OperatorSettings, SecretKey, VersionKey, encode};
 use blindlist_runtime::{PREFETCH_COUNT, Random, Time, prefetch_buffer};
 use twox_hash::XxHash3_64;
 
@@ -39,16 +39,19 @@ pub(super) struct Pool {
     /// Both members of a group have the same key, and so choose the same worker for a slot.
     routing_key: [u8; 32],
     link_slot_count: usize,
-    /// The slots of one batch while every lease is taken.
+    /// The slots of one batch while `leases_per_group` leases are taken.
     leased_slot_count: usize,
+    leases_per_group: usize,
+    /// The leases that are taken, including those of missing groups.
+    pub lease_count: usize,
     reply_timeout: Duration,
     /// A key with at most this time left cannot be repeated in a later tick.
     last_repetition_time: Duration,
     queues: Vec<WorkerQueues>,
     /// The keys of the workers that a reload has removed since the last tick.
     orphaned_keys: Vec<RoutedKeys>,
-    /// 0 for an unusable worker.
-    weights: Vec<f64>,
+    /// The workers' weights for each version that a key has named in this tick. Only its usable holders have more than 0.
+    weights: BTreeMap<VersionKey, Vec<f64>>,
     pub probes: Probes,
     /// The key buffers of slots that are past their deadline.
     pub free_keys: Vec<Vec<u8>>,
@@ -70,11 +73,13 @@ impl Pool {
             routing_key: blake3::derive_key("blindlist key routing v1", &encode(&(ticket_key, group_index))),
             link_slot_count: layout.slot_count,
             leased_slot_count,
+            leases_per_group: settings.leases_per_group as usize,
+            lease_count: 0,
             reply_timeout: settings.reply_timeout(),
             last_repetition_time: settings.batch_interval() * (2 * REPETITION_TICKS + 1) / 2,
             queues: Vec::new(),
             orphaned_keys: Vec::new(),
-            weights: Vec::new(),
+            weights: BTreeMap::new(),
             probes: Probes::new(layout, settings.reply_timeout(), random),
             free_keys: Vec::new(),
             repeated_key_count: 0,
@@ -91,7 +96,7 @@ impl Pool {
         let orphaned = previous_queues.into_iter().flat_map(|queues| queues.sent.into_iter().chain(queues.unsent));
         self.orphaned_keys.extend(orphaned);
         self.probes.cancel_probes();
-        (self.weights, self.link_slot_count) = (vec![0.0; node_indices.len()], link_slot_count);
+        self.link_slot_count = link_slot_count;
     }
 
     pub fn dispatch_keys(
@@ -105,7 +110,7 @@ impl Pool {
         for (worker_index, slot) in self.probes.advance_probes(now, health, &batch) {
             self.queues[worker_index].unsent.push_back(RoutedKeys { slot, deadline, is_repeatable: false });
         }
-        self.update_weights(health);
+        self.weights.clear();
         let orphaned = std::mem::take(&mut self.orphaned_keys);
         self.repeat_keys(now, health, (None, orphaned.into_iter()), &mut is_awaited);
         for worker_index in 0..self.queues.len() {
@@ -114,7 +119,7 @@ impl Pool {
             while let Some(expired) = queues.sent.pop_front_if(|routed| routed.deadline <= now) {
                 self.free_keys.push(expired.slot.keys);
             }
-            if self.weights[worker_index] == 0.0 {
+            if health.get_usable_status(worker_index).is_none() {
                 let WorkerQueues { unsent, sent } = std::mem::take(queues);
                 self.repeat_keys(now, health, (Some(worker_index), sent.into_iter().chain(unsent)), &mut is_awaited);
             } else if health.has_missed_tick(worker_index) {
@@ -149,12 +154,18 @@ impl Pool {
         }
     }
 
-    fn update_weights(&mut self, health: &WorkerHealth) {
-        for (worker_index, weight) in self.weights.iter_mut().enumerate() {
-            *weight = health.get_usable_status(worker_index).map_or(0.0, |status| status.speed.max(1).into());
-        }
-        let max_share = MAX_LINK_UTILIZATION * self.link_slot_count as f64 / self.leased_slot_count as f64;
-        limit_weights(&mut self.weights, max_share);
+    /// Returns the weights of the holders of `version`, limited so that each one's share of the taken leases fits its link.
+    fn get_weights(&mut self, health: &WorkerHealth, version: VersionKey) -> &[f64] {
+        self.weights.entry(version).or_insert_with(|| {
+            let mut weights = Vec::from_iter((0..health.get_worker_count()).map(|worker_index| {
+                let holder = health.get_usable_status(worker_index).filter(|status| status.held.contains(&version));
+                holder.map_or(0.0, |status| status.speed.max(1).into())
+            }));
+            let load_factor = (self.lease_count as f64 / self.leases_per_group as f64).max(1.0);
+            let slot_count = load_factor * self.leased_slot_count as f64;
+            limit_weights(&mut weights, MAX_LINK_UTILIZATION * self.link_slot_count as f64 / slot_count);
+            weights
+        })
     }
 
     /// Moves the unanswered `keys` of an unusable, silent or removed worker to the front of other queues.
@@ -188,20 +199,23 @@ impl Pool {
     /// Chooses among the holders of the key's version by weighted rendezvous hashing.
     ///
     /// A worker's score depends on its node index, so members that differ in one worker agree on the keys of the others.
-    fn select_worker(&self, health: &WorkerHealth, header: &KeyHeader, excluded_index: Option<usize>) -> Option<usize> {
+    fn select_worker(
+        &mut self,
+        health: &WorkerHealth,
+        header: &KeyHeader,
+        excluded_index: Option<usize>,
+    ) -> Option<usize> {
         let mut hasher = blake3::Hasher::new_keyed(&self.routing_key);
         hasher.update(&header.address.lease_index.to_bytes()).update(&header.address.slot_index.to_bytes());
         let seed = u64::from_le_bytes(hasher.finalize().as_bytes().as_chunks().0[0]);
         let mut best = None;
-        for (worker_index, weight) in self.weights.iter().enumerate() {
+        for (worker_index, weight) in self.get_weights(health, header.version).iter().enumerate() {
             // The smallest of exponential variables with these rates is each worker's in proportion to its rate.
             let bits = XxHash3_64::oneshot_with_seed(seed, &(health.get_node_index(worker_index) as u64).to_le_bytes());
             let score = -(((bits >> 32) as f64 + 0.5) / 2f64.powi(32)).ln() / weight;
-            let is_holder =
-                || health.get_usable_status(worker_index).is_some_and(|status| status.held.contains(&header.version));
             if best.is_none_or(|(best_score, _)| score < best_score)
                 && Some(worker_index) != excluded_index
-                && is_holder()
+                && *weight > 0.0
             {
                 best = Some((score, worker_index));
             }

@@ -166,3 +166,25 @@ fn frontend_reports_a_pool_that_receives_nothing_but_not_a_short_common_stall() 
         assert!(pool.cluster.get_frontend_report(Operator::A, 0).has_answering_workers);
     }
 }
+
+#[test]
+fn worker_without_the_version_in_use_overloads_no_link() {
+    let mut pool = Pool::start_with_unequal_speeds(1, 11);
+    let stores = pool.cluster.list_hosts(Operator::A, Role::Store);
+    pool.cluster.world.partition_both_ways(&stores, &[pool.get_worker(1)]);
+    pool.cluster.publish_version();
+    let outcomes = pool.run_for(6 * TICK);
+    assert_eq!(pool.cluster.get_frontend_report(Operator::A, 0).oldest_used_version, Some(2));
+    assert_eq!(outcomes.failed_count, 0, "{outcomes:?}");
+}
+
+#[test]
+fn member_that_resumes_from_a_long_pause_costs_no_slot() {
+    let mut pool = Pool::start(PoolParameters::new(&[240.0; 3], 0.83), 12);
+    let frontend = pool.cluster.get_host(Operator::A, Role::Frontend, 0);
+    pool.cluster.world.pause_host(frontend);
+    pool.run_for(6 * TICK);
+    pool.cluster.world.resume_host(frontend);
+    let outcomes = pool.run_for(4 * TICK);
+    assert_eq!(outcomes.failed_count, 0, "{outcomes:?}");
+}

@@ -28,6 +28,18 @@ fn unequal_workers_scan_each_key_once_in_proportion_to_their_speed() {
     }
 }
 
+/// The remaining group exceeds its own leases. In proportion to its speed, one worker would get more than its link carries.
+#[test]
+fn links_to_unequal_workers_carry_the_clients_of_a_dead_group() {
+    let mut pool = Pool::start_with_unequal_speeds(2, 6);
+    for index in 0..2 {
+        pool.cluster.world.crash_host(pool.cluster.get_host(Operator::A, Role::Frontend, index), Crash::Kill);
+    }
+    pool.run_for(5 * TICK);
+    let outcomes = pool.run_for(3 * TICK);
+    assert!(outcomes.failed_count * 100 <= outcomes.on_time_count, "{outcomes:?}");
+}
+
 /// Independent shedding at the two operators would verify 67% of the capacity.
 #[test]
 fn clients_verify_nine_tenths_of_the_capacity_at_one_and_a_half_times_that_load() {

@@ -23,6 +23,26 @@ fn reload_nodes(pool: &mut Pool, deployment: &Deployment, worker_count: usize) {
     }
 }
 
+/// Expected failure: the links shrink to the share of the larger pool before the added worker can take its keys.
+#[test]
+fn known_issue_small_pool_has_no_spare_while_a_worker_is_added() {
+    let mut pool =
+        Pool::start(PoolParameters { link_room_percent: 110, ..PoolParameters::new(&[20_000.0; 4], 0.015) }, 22);
+    let whole = (*pool.cluster.deployment).clone();
+    let mut smaller = whole.clone();
+    smaller.topologies[0].cells[0].workers.pop();
+    reload_nodes(&mut pool, &smaller, 3);
+    [0, 3].into_iter().for_each(|index| pool.cluster.world.crash_host(pool.get_worker(index), Crash::Kill));
+    pool.run_for(TICK);
+    assert_eq!(pool.run_for(TICK).failed_count, 0);
+    pool.cluster.world.start_host(pool.get_worker(0));
+    reload_nodes(&mut pool, &whole, 3);
+    pool.cluster.world.crash_host(pool.get_worker(0), Crash::Kill);
+    pool.run_for(TICK);
+    let outcomes = pool.run_for(TICK);
+    assert!(outcomes.failed_count > 0, "{outcomes:?}");
+}
+
 #[test]
 fn worker_leaves_and_joins_at_85_percent_of_the_smaller_pool_with_999_of_1000_slots_on_time() {
     let mut pool = Pool::start(PoolParameters::new(&[200.0; 10], 0.85 * 0.9), 21);

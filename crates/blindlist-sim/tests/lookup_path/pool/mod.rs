@@ -33,6 +33,7 @@ struct PoolParameters {
     tick: Duration,
     group_count: usize,
     spare_count: usize,
+    link_room_percent: usize,
 }
 
 impl PoolParameters {
@@ -50,6 +51,7 @@ impl PoolParameters {
             tick: TICK,
             group_count: 1,
             spare_count: 1,
+            link_room_percent: 120,
         }
     }
 }
@@ -78,7 +80,7 @@ impl Pool {
         let settings = &mut spec.settings;
         (settings.pool_workers, settings.data_shards, settings.parity_shards) =
             (parameters.speeds.len(), 1, parameters.spare_count);
-        settings.groups_per_cell = parameters.group_count;
+        (settings.groups_per_cell, settings.link_room_percent) = (parameters.group_count, parameters.link_room_percent);
         if parameters.group_count > 1 {
             // Clients fill the groups unevenly.
             let mean_count = settings.leases_per_group.div_ceil(parameters.group_count as u32);
@@ -95,6 +97,20 @@ impl Pool {
         pool.cluster.add_clients(client_count as usize);
         pool.cluster.wait_until_ready(client_count as usize, 14 * SECOND);
         pool.cluster.world.run_for(2 * pool.parameters.tick);
+        pool
+    }
+
+    /// Returns a lightly loaded pool of three, whose workers report unequal speeds at operator A, the fastest first.
+    fn start_with_unequal_speeds(group_count: usize, seed: u64) -> Self {
+        const SPEED: f64 = 20_000.0;
+        let parameters =
+            PoolParameters { group_count, link_room_percent: 110, ..PoolParameters::new(&[SPEED; 3], 0.02) };
+        let mut pool = Self::start(parameters, seed);
+        for (worker_index, fixed_seconds) in [0.01, 0.1, 0.2].into_iter().enumerate() {
+            pool.parameters.fixed_seconds = fixed_seconds;
+            pool.set_speed(Operator::A, worker_index, SPEED);
+        }
+        pool.run_for(2 * TICK);
         pool
     }
 
