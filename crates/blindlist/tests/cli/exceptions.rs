@@ -4,7 +4,9 @@ use std::io::{BufRead, BufReader, Write};
 use std::net::Shutdown;
 
 use blindlist_api::ProcessName;
+use blindlist_api::agent_api::ExpressionHash;
 use blindlist_api::local_socket::connect_socket;
+use blindlist_url::hash_expression;
 use serde_json::{Value, json};
 
 use crate::harness::{Fixture, wait_until};
@@ -63,9 +65,13 @@ fn exceptions_apply_with_and_without_a_prefilter() {
 fn decision_precedes_the_result_and_has_no_detail() {
     let events = read_check_events(&start_with_exceptions("--prefilter"), "v.example/kit/page");
     let version = &events.last().unwrap()["version"];
-    assert_eq!(events[0], json!({"event": "suspected", "id": 1, "threat_type": "phishing"}));
+    let hashes = ["v.example/kit/", "v.example/"].map(|expression| ExpressionHash(hash_expression(expression)));
+    assert_eq!(events[0], json!({"event": "suspected", "id": 1, "threat_type": "phishing", "filter_matches": hashes}));
     let decisions = [("v.example/kit/", "phishing"), ("v.example/", "malware")].map(|(expression, threat_type)| {
-        json!({"event": "suspected", "id": 1, "version": version, "expression": expression, "threat_type": threat_type})
+        json!({
+            "event": "suspected", "id": 1, "version": version, "expression": expression, "threat_type": threat_type,
+            "filter_matches": hashes,
+        })
     });
     assert!(events.len() == 3 && decisions.contains(&events[1]), "{events:?}");
 }
