@@ -6,6 +6,6 @@
 
 **Cause.** The vote asked whether the holders of the parent held the new version. That was true while nobody held the parent, and the answer was latched.
 
-**Fix.** The vote waits by the transfer time from the newest version that the workers can serve, in every tick. See [table transfers](table-transfers.md).
+**Fix.** The vote waits until the workers hold the new table, whatever else they hold, and decides in every tick. See [table transfers](table-transfers.md).
 
 **Test.** `transfers::resize_behind_updates_that_the_workers_still_fetch_costs_no_slot`, and the transfer seeds.

@@ -6,6 +6,6 @@
 
 **Cause.** The vote and the listing both accepted half of the workers, which cannot carry the planned load.
 
-**Fix.** Both need all but the spare ones of the usable workers. A frontend still lists the version when the previous one nears its expiry.
+**Fix.** Both need all but the spare ones of the usable workers. A frontend still lists the version when the previous one nears its expiry or its retirement.
 
 **Test.** `transfers::half_of_a_pool_does_not_get_all_clients`.

@@ -11,7 +11,7 @@ The core counted versions (three, eight, sixteen) while its promises are in seco
 
 | Rule | Where | Bugs |
 |---|---|---|
-| A version takes an older one from the workers only after they can serve a newer one and clients have followed. Each tick decides anew, from the bytes that they lack. | `store/staging.rs` | [3300](bug-3300-resize-after-update.md), [3306](bug-3306-half-of-a-pool.md), [3307](bug-3307-early-retirement.md) |
+| A version takes an older one from the workers only after they can serve a newer one and clients have followed. Each tick decides anew. | `store/staging.rs` | [3300](bug-3300-resize-after-update.md), [3306](bug-3306-half-of-a-pool.md), [3307](bug-3307-early-retirement.md) |
 | Nothing that lasts as long as a transfer happens inside the agreement. | `publisher/offer.rs` | [3301](bug-3301-limit-during-resize.md), [3302](bug-3302-restart-during-resize.md), [3310](bug-3310-rotation-during-resize.md) |
 | A store keeps and announces what each worker needs, within a limit in bytes, and nothing else. | `replica/steps.rs`, `store/announcement.rs` | [3303](bug-3303-empty-worker-starves.md), [3304](bug-3304-staged-resize-evicts-table.md), [3305](bug-3305-unbounded-memory.md), [3308](bug-3308-restart-downloads-replaced-table.md) |
 | Two lanes carry a table within the freshness bound less the follow time. | `profile.rs` | [3309](bug-3309-narrow-lanes.md) |
@@ -39,14 +39,15 @@ Stores still apply the same predicate when they vote, so a publisher of 0.3.0, w
 - Announcing the old table's versions as patch bases would make a worker of 0.3.0 request a patch across two tables for ever. They have a frame of their own, which it ignores.
 - A download that one store could still continue was kept, and took three times as long as a new one (seed 1000000175). A worker now compares the two.
 - Waiting by the backlog also held back the renewal that restarted stores needed, until the leases ended (seed 1000000350). A store that does not vouch for the parent has nothing to protect.
+- Counting all but the spare workers for every version, and making small versions wait by the workers' whole backlog, caused two outages ([bug 3311](bug-3311-waits-for-a-lagging-minority.md)). The limit of three versions already bounds a backlog of short transfers.
 - The first full-table seeds had half-empty tables, because 4,000 records get the rows of 7,815. Their refills took 41 s instead of 90 s.
 
 ## Costs
 
 - A pool's lanes at 16M records grow from 2.1 to 6.2 MB/s each. In the plan for 40M browsers a store sends 241 instead of 99 MB/s, and its sending thread needs 48% of a CPU instead of 20%, by `plan`'s model. The machines stay 29.
-- Each replication link has 13 or 46 more bytes in a tick, and each link to a worker 301.
+- Each replication link has 13 or 46 more bytes in a tick, and each link to a worker 306.
 - A new table takes about two replication ticks longer. Its transfer starts again if the leader changes, or if all stores of an operator restart.
-- A large pool lists a version only once all but its spare workers hold it. Three stuck workers of 29 therefore keep clients on the previous version until that nears its expiry.
+- A large pool lists a version only once all but its spare workers hold it. Three stuck workers of 29 therefore delay up to two versions.
 
 ## Measurements
 
@@ -76,6 +77,7 @@ An idle worker's CPU time rose from 1.6% to 2.9% of a CPU, and that of a store w
 ## What remains
 
 - No run at 16M records has measured these changes.
+- Only new tables are offered. A patch that takes a lane over 300 s, which needs about a million changes with the planned lanes, still waits as a proposal.
 - A small publication still waits behind a new table, for about 300 s with the planned lanes.
 - A worker's memory through large updates is planned, not bounded: each live version has an overlay of its whole difference. It also does not fall afterwards.
 - A worker's warning about its speed assumes the first `max_records`, since it runs before the table is loaded.

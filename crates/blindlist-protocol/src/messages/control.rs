@@ -33,23 +33,25 @@ impl Message for SliceAssignment {
     const MAX_SIZE: usize = 519;
 }
 
-/// What a store adds to the [`SliceAssignment`] that precedes it in the tick, unless it is empty.
+/// What a store adds to the [`SliceAssignment`] that precedes it in the tick.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct PatchDetails {
+pub struct AssignmentDetails {
     /// The saved versions of the table before that of `patch_bases`. The store serves patches from any to any other.
     pub previous_bases: Vec<VersionKey>,
     /// The next saved versions that change many rows, in ascending order. A patch should not reach past one.
     pub large_versions: Vec<VersionId>,
+    /// The store's `worker_lane_bytes`, which it may have reloaded before or after the worker.
+    pub lane_bytes: u32,
 }
 
-impl PatchDetails {
+impl AssignmentDetails {
     /// The largest length of `large_versions`.
     pub const MAX_LARGE_VERSION_COUNT: usize = 4;
 }
 
-impl Message for PatchDetails {
+impl Message for AssignmentDetails {
     const KIND: u8 = 54;
-    const MAX_SIZE: usize = 298;
+    const MAX_SIZE: usize = 303;
 }
 
 /// The versions that a worker holds completely. It goes to the stores and to the frontends of the worker's cell.
@@ -161,7 +163,7 @@ impl Message for FreshnessGrant {
 /// What each control link carries in every control interval.
 #[derive(Clone, Copy, Debug)]
 pub struct ControlShapes {
-    /// A [`SliceAssignment`], its [`PatchDetails`] and the lane.
+    /// A [`SliceAssignment`], its [`AssignmentDetails`] and the lane.
     pub store_to_worker: Shape,
     /// A [`WorkerStatus`] and a lane request.
     pub worker_to_store: Shape,
@@ -180,7 +182,7 @@ impl ControlShapes {
         };
         Ok(Self {
             store_to_worker: fit_frames(
-                &[SliceAssignment::MAX_SIZE, PatchDetails::MAX_SIZE],
+                &[SliceAssignment::MAX_SIZE, AssignmentDetails::MAX_SIZE],
                 settings.worker_lane_bytes,
             )?,
             worker_to_store: fit_frames(&[WorkerStatus::MAX_SIZE, ObjectName::get_long_request_size()], 0)?,

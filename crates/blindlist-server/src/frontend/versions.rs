@@ -2,7 +2,7 @@
 //!
 //! A frontend lists a version while two stores vouch for it, counted from its own request. It starts to list it when
 //! every responsive worker that is not empty holds it, or 30 control ticks after `k` workers of every partition, or
-//! all but the spare ones of a pool, do. A worker whose versions all expire soon does not count, so one current worker keeps a pool
+//! all but the spare ones of a pool, do. Half of a pool suffices once three newer versions wait. A worker whose versions all expire soon does not count, so one current worker keeps a pool
 //! serving. It stops while fewer than `k`, or half of a pool, hold it and a newer one is listed. A status has the version of the client's
 //! last slot and the newest two. Once the newest is a tick old, the successor of the client's version replaces the
 //! second newest, so that a client without static files catches up through its lanes.
@@ -15,8 +15,8 @@ use blindlist_link::{FrameWriter, Object};
 use blindlist_protocol::messages::control::{FreshnessGrant, HighestVersion, VersionUse, VersionValidity};
 use blindlist_protocol::messages::{Fetcher, ObjectName};
 use blindlist_protocol::{
-    CertifiedManifest, Digest, MAX_LISTED_VERSIONS, MAX_LIVE_VERSIONS, Manifest, OperatorSettings, STORE_COUNT,
-    STORE_QUORUM, Trust, VersionId, VersionKey, decode, encode,
+    CertifiedManifest, Digest, MAX_LISTED_VERSIONS, MAX_LIVE_VERSIONS, MIN_LIVE_VERSIONS, Manifest, OperatorSettings,
+    STORE_COUNT, STORE_QUORUM, Trust, VersionId, VersionKey, decode, encode,
 };
 use blindlist_runtime::{Now, Time};
 use blindlist_table::ROW_SIZE;
@@ -180,19 +180,25 @@ impl VersionSet {
                 && workers.get_coverage(version.id.get_key(), &lasting_versions) != Coverage::Insufficient
         };
         let oldest_number = self.known.values().find(is_usable).map(|version| version.id.number);
+        // Clients stay on a version that enough workers hold for the full load, until it is about to retire.
+        let stays_served = |served: &KnownVersion| {
+            workers.get_coverage(served.id.get_key(), &lasting_versions) > Coverage::Partial
+                && self.known.range(served.id..).count() <= MIN_LIVE_VERSIONS
+        };
+        let has_full_version = self.iter_served(now.time).next().is_some_and(stays_served);
+        let min_coverage = if has_full_version { Coverage::WithoutSpare } else { Coverage::Partial };
         // While the workers can serve nothing, all versions stay listed, so that the clients' prefilters stay valid.
         let mut is_newer_served = false;
         for version in self.known.values_mut().rev() {
             let coverage = workers.get_coverage(version.id.get_key(), &lasting_versions);
             version.is_dropped = coverage == Coverage::Insufficient && is_newer_served;
-            let is_oldest = Some(version.id.number) == oldest_number;
-            if (coverage > Coverage::Partial || is_oldest) && version.signed_manifest.is_some() {
+            if coverage >= min_coverage && version.signed_manifest.is_some() {
                 let waited = now.time - *version.decodable_since.get_or_insert(now.time);
                 // With frequent versions, the workers would retire each one before its timeout.
                 let has_successor = Some(version.id.number) < newest_number;
                 let timeout = match coverage {
                     // The wait keeps clients on an older version. Without one, as after a restart, it would only refuse them.
-                    _ if is_oldest => Duration::ZERO,
+                    _ if Some(version.id.number) == oldest_number => Duration::ZERO,
                     Coverage::Complete => Duration::ZERO,
                     Coverage::WithoutSpare => self.rollout_timeout + self.parity_timeout,
                     _ => self.rollout_timeout,

@@ -1,6 +1,6 @@
 //! What a store that has caught up tells its workers and frontends, and what it keeps in memory for them.
 
-use blindlist_protocol::messages::control::{PatchDetails, SliceAssignment, VersionValidity};
+use blindlist_protocol::messages::control::{AssignmentDetails, SliceAssignment, VersionValidity};
 use blindlist_protocol::{MAX_LIVE_VERSIONS, MIN_LIVE_VERSIONS, VersionId, VersionKey};
 use blindlist_runtime::Time;
 
@@ -38,6 +38,7 @@ pub(super) struct Announcement<'a> {
     steps: &'a [StepSummary],
     /// A version with more changed rows ends a patch.
     large_row_count: usize,
+    lane_bytes: u32,
 }
 
 impl<'a> Announcement<'a> {
@@ -71,6 +72,7 @@ impl<'a> Announcement<'a> {
             slice_floor: summary.slice_floor,
             steps: summary.get_steps_until(replica.get_saved_number()),
             large_row_count: get_large_row_count(&cells.settings, summary),
+            lane_bytes: cells.settings.worker_lane_bytes as u32,
         }
     }
 
@@ -84,7 +86,7 @@ impl<'a> Announcement<'a> {
     }
 
     /// Returns the frames for a worker. Its own bases are listed however many versions have followed them.
-    pub fn create_assignment(&self, worker: &WorkerProgress) -> (SliceAssignment, PatchDetails) {
+    pub fn create_assignment(&self, worker: &WorkerProgress) -> (SliceAssignment, AssignmentDetails) {
         let base_numbers = worker.find_base_numbers(self.steps);
         let first_number = base_numbers.into_iter().flatten().max().unwrap_or(u64::MAX);
         let is_large = |step: &&StepSummary| step.has_diff && step.row_count > Some(self.large_row_count);
@@ -92,7 +94,7 @@ impl<'a> Announcement<'a> {
         let later_steps = self.steps.iter().take(self.steps.len().saturating_sub(1));
         let large_steps = later_steps.filter(|step| step.id.number > first_number).filter(is_large);
         let large_versions =
-            Vec::from_iter(large_steps.map(|step| step.id).take(PatchDetails::MAX_LARGE_VERSION_COUNT));
+            Vec::from_iter(large_steps.map(|step| step.id).take(AssignmentDetails::MAX_LARGE_VERSION_COUNT));
         let list_bases = |steps: &[StepSummary]| {
             let is_required = |id: &VersionId| base_numbers.contains(&Some(id.number)) || large_versions.contains(id);
             let (required, others): (Vec<_>, Vec<_>) = steps.iter().rev().map(|step| step.id).partition(is_required);
@@ -110,6 +112,6 @@ impl<'a> Announcement<'a> {
             slice_floor: self.slice_floor,
         };
         let previous_bases = tables.next().filter(|steps| steps.len() > 1).map(list_bases).unwrap_or_default();
-        (assignment, PatchDetails { previous_bases, large_versions })
+        (assignment, AssignmentDetails { previous_bases, large_versions, lane_bytes: self.lane_bytes })
     }
 }

@@ -11,8 +11,7 @@ use blindlist_link::{
     compute_link_offset,
 };
 use blindlist_protocol::messages::control::{
-    ControlShapes, FreshnessGrant, FreshnessRequest, GroupCounts, HighestVersion, PatchDetails, VersionUse,
-    WorkerStatus,
+    ControlShapes, FreshnessGrant, FreshnessRequest, GroupCounts, HighestVersion, VersionUse, WorkerStatus,
 };
 use blindlist_protocol::messages::{Message, ObjectName};
 use blindlist_protocol::{
@@ -202,9 +201,7 @@ impl Cells {
                 match (node.role, member.request) {
                     (Role::Worker, _) => {
                         let (assignment, details) = announcement.create_assignment(&member.progress);
-                        assignment.write_frame(writer)
-                            && details != PatchDetails::default()
-                            && details.write_frame(writer)
+                        assignment.write_frame(writer) && details.write_frame(writer)
                     }
                     (_, Some(request)) => {
                         FreshnessGrant { request, validities: announcement.validities.clone(), groups: self.groups }
@@ -267,11 +264,12 @@ impl Cells {
         self.iter_responsive(role, now).count()
     }
 
-    /// Returns the number of the newest of `versions`, which ascend, up to which every set of workers has advanced.
+    /// Returns the number of the newest of the versions `live` and `staged` up to which every set of workers has advanced.
     ///
-    /// A set that can serve none of them does not count, and neither does a worker that holds none.
-    pub fn find_served_number(&self, versions: impl Iterator<Item = VersionId>, now: Now) -> Option<u64> {
-        let versions = Vec::from_iter(versions);
+    /// A set that can serve none of them does not count, and neither does a worker that holds none. Only `staged` needs
+    /// enough workers for the full load: a saved version that fewer hold costs slots, but a wait for it could cost all.
+    pub fn find_served_number(&self, live: &[VersionId], staged: Option<VersionId>, now: Now) -> Option<u64> {
+        let versions = Vec::from_iter(live.iter().copied().chain(staged));
         let mut sets = BTreeMap::<_, Vec<&[VersionKey]>>::new();
         for (_, Member { set_id, progress, .. }) in self.iter_responsive(Role::Worker, now) {
             if versions.iter().any(|version| progress.held.contains(&version.get_key())) {
@@ -281,7 +279,11 @@ impl Cells {
         let find_newest = |((cell_index, _), workers): ((usize, usize), Vec<&[VersionKey]>)| {
             versions.iter().rfind(|version| {
                 let holder_count = workers.iter().filter(|held| held.contains(&version.get_key())).count();
-                self.assignments[&cell_index].can_serve_all_clients(holder_count, workers.len())
+                let assignment = self.assignments[&cell_index];
+                match Some(**version) == staged {
+                    true => assignment.can_serve_all_clients(holder_count, workers.len()),
+                    false => assignment.can_serve_version(holder_count, workers.len()),
+                }
             })
         };
         sets.into_iter().filter_map(find_newest).map(|version| version.number).min()

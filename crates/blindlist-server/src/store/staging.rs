@@ -4,14 +4,14 @@
 //!
 //! | The staged version | Waits |
 //! |---|---|
-//! | Starts its parent's expiry | While one lane needs over half of `freshness_ms` for all that the workers lack |
+//! | Takes one lane over half of `freshness_ms`, and starts its parent's expiry | Until the workers hold it |
 //! | Leaves them none of the newest three versions | Until they hold one |
 //! | Retires a version that clients use | Until the follow time after they could serve a newer one |
 //! | Has a new table, which evicts the one before the present | The same, and in a coded cell without the follow time |
 //!
-//! Every tick decides anew. Workers that make no progress for 10 s plus three times the transfer time of one lane are
-//! not waited for again until they do. A store that does not vouch for the parent needs the next version to vouch
-//! again, so it waits only for a long transfer of that version itself.
+//! Every tick decides anew. A wait for the workers ends after 10 s plus three times the transfer time of one lane. Only
+//! the first kind may outlast the frontends' leases, since restarted stores need a new version to vouch again. The
+//! others get half of `freshness_ms` at most, and none at a store that does not vouch for the parent.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -73,9 +73,12 @@ pub(super) struct StagingTracker {
     need_times: BTreeMap<u64, Time>,
     /// The highest number that the workers have reached.
     progress_number: u64,
-    /// When they reached it, or last lacked nothing.
+    /// When they reached it, or last lacked no saved version.
     progress_time: Time,
+    /// Whether they are too slow to wait for. It lasts until they progress.
     is_timed_out: bool,
+    /// Since when the staged version has been announced.
+    announcement_time: Time,
 }
 
 impl StagingTracker {
@@ -111,7 +114,7 @@ impl StagingTracker {
     ) {
         let (saved_number, summary) = (replica.get_saved_number(), replica.summary());
         let live = Vec::from_iter(replica.iter_newest_entries(MAX_LIVE_VERSIONS).map(|entry| entry.id));
-        self.served_number = cells.find_served_number(live.iter().copied().chain(staged), now);
+        self.served_number = cells.find_served_number(&live, staged, now);
         if let Some(number) = self.served_number.filter(|_| !self.is_timed_out) {
             self.need_times.insert(number.min(saved_number), now.time);
         }
@@ -130,12 +133,16 @@ impl StagingTracker {
         let refusal = staged.filter(|staged| base_number < staged.number).and_then(|_| check_limits(replica).err());
         let target = staged.filter(|_| !evicts_needed_table && refusal.is_none());
         let target_number = target.map_or(saved_number, |target| target.number);
-        let estimate_time =
-            |first_number| estimate_transfer_time(&cells.settings, summary, first_number, target_number);
-        let backlog = if cells.lacks_workers(now) { Duration::ZERO } else { estimate_time(base_number) };
-        self.follow_progress(base_number, backlog, now.time);
-
+        let estimate_time = |first, last| estimate_transfer_time(&cells.settings, summary, first, last);
         let max_time = replica.trust().link_profile().freshness() / LONG_TRANSFER_DIVISOR;
+        let is_long = estimate_time(saved_number, target_number) > max_time;
+        self.follow_progress(base_number, estimate_time(base_number, saved_number), max_time, now.time);
+        if !self.decision.is_announced || self.decision.version != staged {
+            self.announcement_time = now.time;
+        }
+        let long_timeout = MIN_STAGING_TIMEOUT + estimate_time(base_number, target_number) * STAGING_TIMEOUT_FACTOR;
+        let awaits_transfer = is_long && base_number < target_number && !cells.lacks_workers(now);
+
         let find_oldest = |count: usize| Some(live[live.len().checked_sub(count)?].number);
         let is_last_held = |&number: &u64| self.is_needed(number, Duration::ZERO, now.time);
         let follow_time = replica.trust().get_link_profiles().get_slowest().get_follow_time();
@@ -145,16 +152,14 @@ impl StagingTracker {
         };
         let retires_needed_version = find_oldest(MIN_LIVE_VERSIONS).filter(is_last_held).is_some()
             || find_oldest(MAX_LIVE_VERSIONS).filter(is_used).is_some();
-        let is_long = estimate_time(saved_number) > max_time;
-        let readiness = match backlog > max_time {
+        let readiness = match target {
             // The first version has no parent, so nothing waits for it.
             _ if live.is_empty() => Readiness::Ready,
-            _ if target.is_none() => Readiness::Waiting,
-            _ if !is_vouching && !is_long => Readiness::Ready,
-            _ if retires_needed_version => Readiness::Waiting,
-            false => Readiness::Ready,
-            true if self.is_timed_out => Readiness::TimedOut,
-            true => Readiness::Waiting,
+            None => Readiness::Waiting,
+            Some(_) if retires_needed_version && is_vouching => Readiness::Waiting,
+            Some(_) if !awaits_transfer => Readiness::Ready,
+            Some(_) if now.time < self.announcement_time + long_timeout => Readiness::Waiting,
+            Some(_) => Readiness::TimedOut,
         };
         // A worker drops an older table for a new one, which the other operator's clients may need until it is saved.
         let is_announced = target.is_some() && (!replaces_table || is_long);
@@ -165,11 +170,12 @@ impl StagingTracker {
         self.decision = StagingDecision { version: staged, readiness, is_announced, refusal };
     }
 
-    /// Records that the workers have the version `base_number`, and that one lane needs `backlog` for the rest.
-    fn follow_progress(&mut self, base_number: u64, backlog: Duration, now: Time) {
+    /// Records that the workers have the version `base_number`, and that one lane needs `backlog` for the saved ones.
+    fn follow_progress(&mut self, base_number: u64, backlog: Duration, max_time: Duration, now: Time) {
         if base_number > self.progress_number || backlog.is_zero() {
             (self.progress_number, self.progress_time, self.is_timed_out) = (base_number, now, false);
         }
-        self.is_timed_out |= now >= self.progress_time + MIN_STAGING_TIMEOUT + backlog * STAGING_TIMEOUT_FACTOR;
+        let timeout = MIN_STAGING_TIMEOUT + max_time.min(backlog * STAGING_TIMEOUT_FACTOR);
+        self.is_timed_out |= now >= self.progress_time + timeout;
     }
 }

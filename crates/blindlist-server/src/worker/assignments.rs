@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use blindlist_protocol::messages::control::{PatchDetails, SliceAssignment};
+use blindlist_protocol::messages::control::{AssignmentDetails, SliceAssignment};
 use blindlist_protocol::{MAX_LIVE_VERSIONS, STORE_COUNT, VersionId};
 use blindlist_runtime::Time;
 
@@ -11,7 +11,7 @@ use blindlist_runtime::Time;
 struct Source {
     receive_time: Time,
     assignment: SliceAssignment,
-    details: PatchDetails,
+    details: AssignmentDetails,
 }
 
 /// The last assignment of each store that is not silent.
@@ -20,10 +20,10 @@ pub(super) struct Assignments([Option<Source>; STORE_COUNT]);
 
 impl Assignments {
     pub fn set_assignment(&mut self, now: Time, store_index: usize, assignment: SliceAssignment) {
-        self.0[store_index] = Some(Source { receive_time: now, assignment, details: PatchDetails::default() });
+        self.0[store_index] = Some(Source { receive_time: now, assignment, details: AssignmentDetails::default() });
     }
 
-    pub fn set_details(&mut self, store_index: usize, details: PatchDetails) {
+    pub fn set_details(&mut self, store_index: usize, details: AssignmentDetails) {
         if let Some(source) = &mut self.0[store_index] {
             source.details = details;
         }

@@ -27,7 +27,7 @@ use std::time::Duration;
 use blindlist_link::{FRAME_LANE_CHUNK, LinkCounters};
 use blindlist_protocol::messages::Message;
 use blindlist_protocol::messages::batch::KeyHeader;
-use blindlist_protocol::messages::control::{ControlShapes, PatchDetails, SliceAssignment, WorkerStatus};
+use blindlist_protocol::messages::control::{AssignmentDetails, ControlShapes, SliceAssignment, WorkerStatus};
 use blindlist_protocol::messages::keys::KeyFragmentHeader;
 use blindlist_protocol::{ConfigError, NodeConfig, NodeSecret, Role, STORE_COUNT};
 use blindlist_runtime::{
@@ -155,13 +155,12 @@ impl Worker {
         self.update_cell(config, now.time)
     }
 
-    /// Adopts the frontends, the size of the cell and the size of the stores' lanes in `config`.
+    /// Adopts the frontends and the size of the cell in `config`.
     fn update_cell(&mut self, config: &NodeConfig, now: Time) -> Result<(), ConfigError> {
         let links = list_batch_links(config, self.keys.trust())?;
         self.links.set_batch_links(&links, now);
         self.evaluator.set_links(&links);
         self.slices.maintenance.position = get_turn_position(config)?;
-        self.slices.lane_bytes = config.get_topology()?.settings.worker_lane_bytes;
         Ok(())
     }
 
@@ -208,8 +207,8 @@ impl Worker {
             (Peer::Store(store_index), SliceAssignment::KIND) => {
                 self.slices.handle_assignment(now, store_index, SliceAssignment::decode_frame(body)?);
             }
-            (Peer::Store(store_index), PatchDetails::KIND) => {
-                self.slices.handle_patch_details(store_index, PatchDetails::decode_frame(body)?);
+            (Peer::Store(store_index), AssignmentDetails::KIND) => {
+                self.slices.handle_details(store_index, AssignmentDetails::decode_frame(body)?);
             }
             (Peer::Store(store_index), KeyFragmentHeader::KIND) => self.keys.handle_fragment(store_index, body)?,
             (Peer::Store(store_index), FRAME_LANE_CHUNK) => self.slices.handle_chunk(now, store_index, body),

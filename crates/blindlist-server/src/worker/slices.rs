@@ -5,9 +5,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use blindlist_link::{FrameWriter, UnverifiedObject};
-use blindlist_protocol::messages::control::{HighestVersion, PatchDetails, SliceAssignment};
+use blindlist_protocol::messages::control::{AssignmentDetails, HighestVersion, SliceAssignment};
 use blindlist_protocol::messages::{Fetcher, ObjectName};
-use blindlist_protocol::{OperatorSettings, Trust, VersionId, VersionKey};
+use blindlist_protocol::{OperatorSettings, STORE_COUNT, Trust, VersionId, VersionKey};
 use blindlist_runtime::{Executor, Task, Time};
 use blindlist_scan::Slice;
 use blindlist_table::Stripe;
@@ -52,7 +52,8 @@ struct Transfer {
 
 pub(super) struct SliceSet {
     executor: Arc<dyn Executor>,
-    pub lane_bytes: usize,
+    /// The lane room of each store.
+    lane_bytes: [usize; STORE_COUNT],
     timeout: Duration,
     rollout_timeout: Duration,
     /// The last control tick in which the newest saved version was held. It is `None` until the process has also held
@@ -92,7 +93,7 @@ impl SliceSet {
             maintenance: Maintenance::new(writer, throttle, Arc::clone(&executor), position, now),
             held: HeldVersions::new(Arc::clone(&executor), settings.get_assignment()),
             executor,
-            lane_bytes: settings.worker_lane_bytes,
+            lane_bytes: [settings.worker_lane_bytes; STORE_COUNT],
             timeout: TIMEOUT_TICKS * settings.control_interval(),
             rollout_timeout: settings.get_rollout_timeout(trust.link_profile()),
             up_to_date_time: None,
@@ -144,7 +145,8 @@ impl SliceSet {
         self.assignments.set_assignment(now, store_index, assignment);
     }
 
-    pub fn handle_patch_details(&mut self, store_index: usize, details: PatchDetails) {
+    pub fn handle_details(&mut self, store_index: usize, details: AssignmentDetails) {
+        self.lane_bytes[store_index] = details.lane_bytes as usize;
         self.assignments.set_details(store_index, details);
     }
 
@@ -162,7 +164,7 @@ impl SliceSet {
         if self.assignments.has_store(store_index) {
             let has_patch_target = self.patch_transfer.fetcher.get_name().is_some();
             let transfer = if has_patch_target { &mut self.patch_transfer } else { &mut self.slice_transfer };
-            transfer.fetcher.write_request(writer, store_index, self.lane_bytes);
+            transfer.fetcher.write_request(writer, store_index, self.lane_bytes[store_index]);
         }
     }
 

@@ -6,7 +6,7 @@ use std::sync::Mutex;
 use blindlist_protocol::{Operator, Role};
 use blindlist_sim::QueuedUpdate::{Changes, Resize};
 use blindlist_sim::{
-    DiskFault, FIRST_TRANSFER_SEED, Parameters, QueuedUpdate, Simulation, Violation, run_seed, run_seeds,
+    DiskFault, FIRST_TRANSFER_SEED, Fault, Parameters, QueuedUpdate, Simulation, Violation, run_seed, run_seeds,
 };
 
 use crate::{SECOND, TestResult, crash_hosts, sum_slot_counters};
@@ -115,6 +115,36 @@ fn half_of_a_pool_does_not_get_all_clients() -> TestResult {
         |&&host: &&usize| simulation.cluster().get_worker_status(host).unwrap().held_versions.last() > Some(&number);
     assert!(workers.iter().filter(holds_table).count() >= 3);
     Ok(())
+}
+
+#[test]
+fn two_workers_of_five_without_updates_keep_no_client_on_a_retiring_version() -> TestResult {
+    let mut simulation = Simulation::start_with_full_table(8, Parameters::for_transfers(5, false, 0.3))?;
+    simulation.run_for(30 * SECOND)?;
+    let [workers, stores] = [Role::Worker, Role::Store].map(|role| simulation.cluster().list_nodes(Operator::A, role));
+    let expected = count_refused_slots(&simulation);
+    simulation.start_fault(Fault::Partition(workers[..2].to_vec(), stores));
+    for _ in 0..12 {
+        simulation.run_updates(&[Changes(1)])?;
+        simulation.run_for(2 * SECOND)?;
+    }
+    assert_eq!(count_refused_slots(&simulation), expected);
+    Ok(())
+}
+
+#[test]
+fn workers_that_return_with_a_replaced_table_do_not_delay_a_renewal_beyond_the_leases() -> TestResult {
+    let mut simulation = Simulation::start_with_full_table(9, Parameters::for_transfers(5, false, NARROW_RATIO))?;
+    simulation.run_for(50 * SECOND)?;
+    let workers = simulation.cluster().list_nodes(Operator::B, Role::Worker);
+    let fault = simulation.start_fault(crash_hosts(&workers[..2], DiskFault::Current));
+    simulation.run_updates(&[Resize(12_000)])?;
+    simulation.end_fault(fault);
+    simulation.run_for(5 * SECOND)?;
+    let stores = simulation.cluster().list_nodes(Operator::A, Role::Store);
+    simulation.run_with_fault(crash_hosts(&stores, DiskFault::Current), SECOND)?;
+    simulation.run_for(75 * SECOND)?;
+    simulation.finish()
 }
 
 #[test]

@@ -1,12 +1,12 @@
 //! What the stores of operator A supply to workers.
 
-use blindlist_protocol::messages::control::{PatchDetails, SliceAssignment, WorkerStatus};
+use blindlist_protocol::messages::control::{AssignmentDetails, SliceAssignment, WorkerStatus};
 use blindlist_protocol::messages::{Message, ObjectName};
 use blindlist_protocol::*;
 use blindlist_runtime::simulation::HostId;
 use blindlist_scan::{SliceSpec, encode_slice, patch_encoded_slice};
 use blindlist_server::{SliceObject, decompress_part};
-use blindlist_server::{Store, create_coding, read_saved_version};
+use blindlist_server::{Store, Worker, create_coding, read_saved_version};
 use blindlist_sim::{ServerSetup, add_server};
 
 use crate::cluster::*;
@@ -200,7 +200,7 @@ fn worker_that_lags_gets_its_own_base_and_the_next_large_versions() {
     let newest = cluster.publish_versions(20);
     cluster.run_for(SECOND);
     let large_versions = large_numbers.map(|number| cluster.get_manifest(A[0], number).compute_id());
-    assert_eq!(cluster.get_message::<PatchDetails>(worker, 0).unwrap().large_versions, large_versions);
+    assert_eq!(cluster.get_message::<AssignmentDetails>(worker, 0).unwrap().large_versions, large_versions);
     let expected = (1..=3).chain(newest - 12..=newest).map(|number| cluster.get_manifest(A[0], number).compute_id());
     let assignment: SliceAssignment = cluster.get_message(worker, 0).unwrap();
     assert!(assignment.patch_bases.into_iter().eq(expected.map(|version| version.get_key())));
@@ -247,6 +247,22 @@ fn store_names_the_lane_size_that_its_table_needs() {
     cluster.deployment.borrow_mut().topologies[0].settings.worker_lane_bytes = required_bytes;
     cluster.reload_nodes();
     assert_eq!(cluster.get_status(A[0]).unwrap().required_worker_lane_bytes, None);
+}
+
+#[test]
+fn worker_uses_the_lanes_that_only_the_stores_have_reloaded() {
+    let (mut cluster, node) = (Cluster::start(&create_spec(), 11), NodeId::new(Operator::A, Role::Worker, 0));
+    let worker = add_server(&mut cluster.world, &cluster.deployment, node, ServerSetup::start_worker);
+    cluster.start_hosts(&[worker]);
+    cluster.deployment.borrow_mut().topologies[0].settings.worker_lane_bytes = 55_000;
+    cluster.reload_nodes();
+    // Three lanes of the worker's own 256 bytes would need several seconds.
+    cluster.publish(create_upserts(0..1900, &format!("{:x?}", compute_hash(0))));
+    let holds_table = |cluster: &mut Cluster| {
+        let status = cluster.world.get_node::<Worker>(worker).unwrap().get_status(cluster.world.read_clock(worker));
+        status.held_versions.contains(&2)
+    };
+    assert!(cluster.run_until(2 * SECOND, holds_table));
 }
 
 #[test]
