@@ -35,14 +35,15 @@ export class Site {
 
   constructor() {
     const maxHeaderSize = 4 << 20;
+    // A connection that closed after its handshake could already have delivered a request.
+    const SNICallback = (name, respond) => respond(name.startsWith("http-only.") ? new Error("no HTTPS") : null);
     this.servers = [
       http.createServer({ maxHeaderSize }).listen(80, "127.0.0.1"),
-      https.createServer({ maxHeaderSize, key: PEM, cert: PEM }).listen(443, "127.0.0.1"),
+      https.createServer({ maxHeaderSize, key: PEM, cert: PEM, SNICallback }).listen(443, "127.0.0.1"),
     ];
     for (const server of this.servers) {
       server.on("request", (request, response) => this.#handleRequest(request, response));
       server.on("upgrade", (request, socket) => (this.#recordRequest(request), socket.destroy()));
-      server.on("secureConnection", (socket) => String(socket.servername).startsWith("http-only.") && socket.destroy());
     }
   }
 
