@@ -34,3 +34,4 @@ Against dade355c, with only the records compared, the first failure hides the ot
 | `allow` | 44th | Bug 3002 |
 
 Its first run on the new code found two decisions that the report of `rollback --feed` did not name.
+Two runs of 50,000 new sequences (seeds 7001 and 7002) then passed, on the code before the changes for the upgrade and the clocks.
