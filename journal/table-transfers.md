@@ -40,6 +40,7 @@ Stores still apply the same predicate when they vote, so a publisher of 0.3.0, w
 - A download that one store could still continue was kept, and took three times as long as a new one (seed 1000000175). A worker now compares the two.
 - Waiting by the backlog also held back the renewal that restarted stores needed, until the leases ended (seed 1000000350). A store that does not vouch for the parent has nothing to protect.
 - Counting all but the spare workers for every version, and making small versions wait by the workers' whole backlog, caused two outages ([bug 3311](bug-3311-waits-for-a-lagging-minority.md)). The limit of three versions already bounds a backlog of short transfers.
+- Counting a renewal from its parent's creation made it due before any command, if `publish_interval_ms` equalled `min_version_interval_ms`. The scenario `bit_flip_loses_confirmed_removal` showed that.
 - The first full-table seeds had half-empty tables, because 4,000 records get the rows of 7,815. Their refills took 41 s instead of 90 s.
 
 ## Costs

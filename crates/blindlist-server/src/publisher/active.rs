@@ -56,15 +56,15 @@ impl Publisher {
         let is_renewal =
             has_room && !is_dry_run_next && self.renewal_timer.poll_renewal(lacks_grants.then_some(saved), now.time);
         // Only a successor frees the table of a withdrawn offer, and a version is as old as its manifest.
-        let is_periodic_due = self.replica.get_staged_id().is_some() && has_passed(generation.min_version_interval_ms)
-            || has_passed(generation.publish_interval_ms.saturating_sub(self.pacer.get_staging_ms(saved)));
+        let periodic_ms = generation.publish_interval_ms.saturating_sub(self.pacer.get_staging_ms(saved));
+        let is_periodic_due = self.replica.get_staged_id().is_some() || has_passed(periodic_ms);
         // A renewal restarts the least interval between versions, so a publication that it left waiting could starve.
         let is_write_due = is_renewal || has_passed(generation.min_version_interval_ms);
         // No store vouches for a restore's base, so lookups would wait for any changes to reach the workers.
         let may_write = is_write_due && !is_base;
         let (id, request) = match self.queue.pop_front_if(|_| may_write || is_dry_run_next) {
             Some((id, request)) => (Some(id), request),
-            None if is_renewal || saved > 0 && is_periodic_due => (None, Publication::default().into()),
+            None if is_renewal || saved > 0 && is_write_due && is_periodic_due => (None, Publication::default().into()),
             None => return,
         };
         // The planner still runs, since it collects the edits that await the result.

@@ -236,14 +236,15 @@ fn restarted_workers_regain_every_version_that_frontends_list() -> TestResult {
         let workers = simulation.cluster().list_role(Role::Worker);
         simulation.run_with_fault(crash_hosts(&workers, disk), SECOND)?;
         simulation.wait_for_recovery()?;
+        let get_held = |&worker: &usize| simulation.cluster().get_worker_status(worker).unwrap().held_versions;
+        let held_lists = Vec::from_iter(workers.iter().map(get_held));
         // The frontend sees the workers' versions in its next control tick.
         simulation.run_for(SECOND)?;
         let cluster = simulation.cluster();
         let frontend = cluster.get_frontend_status(cluster.list_role(Role::Frontend)[0]).unwrap();
         let listed: Vec<_> = frontend.versions.iter().map(|version| version.number).collect();
         assert!(listed == [version, version + 1] || !is_parent_used && listed == [version + 1], "{listed:?}");
-        for worker in workers {
-            let held = cluster.get_worker_status(worker).unwrap().held_versions;
+        for held in held_lists {
             assert!(held == listed || !is_parent_used && held == [version, version + 1], "{disk:?} {held:?}");
         }
         simulation.finish()?;
