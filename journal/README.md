@@ -52,6 +52,10 @@ A bug file is listed under the decision that it concerns, or under the one that 
 - [The loss of a group, a zone or an operator's frontends](group-and-zone-loss.md)
 - [Returning from an outage](outage-recovery.md)
   - Bugs: [510](bug-510-first-request-dropped.md), [511](bug-511-recovery-in-bursts.md)
+- [A member that has lost its leases](lease-recovery.md)
+  - Bugs: [3350](bug-3350-restart-evicts-shared-address.md), [3351](bug-3351-returning-frontend-displaces-clients.md), [3352](bug-3352-drain-with-dead-member.md),
+    [3354](bug-3354-weights-exceed-links.md), [3355](bug-3355-surplus-leases-stay.md), [3356](bug-3356-resumed-frontend-displaces-answers.md),
+    [3357](bug-3357-added-worker-removes-spare.md)
 
 ## Links
 
@@ -110,6 +114,13 @@ A bug file is listed under the decision that it concerns, or under the one that 
     [2020](bug-2020-offered-directory-lacks-endpoints.md), [2021](bug-2021-small-damaged-delta-exhausts-budget.md), [2026](bug-2026-damaged-snapshot-hides-newer-one.md),
     [2241](bug-2241-offered-endpoint-outlasts-links.md), [2242](bug-2242-brief-failure-discards-begun-snapshot.md)
 - [The protection state, silent operators and the mode without links](protection-state.md)
+- [The agent states what its prefilter has shown](agent-states-prefilter.md)
+  - Bugs: [3200](bug-3200-stream-client-panics-after-depth-change.md), [3201](bug-3201-registration-hides-installed-host.md), [3202](bug-3202-extension-infers-prefilter-state.md),
+    [3203](bug-3203-hold-causes-http-fallback.md), [3206](bug-3206-proceed-leaves-private-window.md), [3208](bug-3208-browser-process-requests.md),
+    [3209](bug-3209-frame-route-is-not-checked.md), [3210](bug-3210-saved-link-has-no-warning.md), [3211](bug-3211-warning-outlasts-delisting.md),
+    [3212](bug-3212-badge-is-not-on-toolbar.md), [3213](bug-3213-installation-changes-policy-owner.md), [3214](bug-3214-warning-buttons-have-no-effect.md),
+    [3215](bug-3215-readable-tls-key-is-accepted.md), [3216](bug-3216-resumed-download-is-not-held.md), [3217](bug-3217-restart-releases-requests.md),
+    [3218](bug-3218-floods-and-slow-browsers.md)
 
 ## The agent and the extension
 
@@ -149,6 +160,12 @@ A bug file is listed under the decision that it concerns, or under the one that 
 - [Safe Browsing callers, timeouts and threat types](safe-browsing-callers.md)
   - Bugs: [721](bug-721-refusal-hides-suspected-url.md), [826](bug-826-api-keys-fill-queue.md), [869](bug-869-repeated-check-never-finishes.md),
     [1342](bug-1342-burst-evicts-kept-alive-connection.md), [1524](bug-1524-new-connection-evicted-first.md)
+- [Paths that servers read differently](path-readings.md)
+  - Bugs: [3250](bug-3250-path-readings.md), [3251](bug-3251-pipelined-long-query.md), [3252](bug-3252-long-url-memory.md),
+    [3253](bug-3253-limits-applied-to-commands.md), [3254](bug-3254-check-keeps-read-timeout.md), [3255](bug-3255-slow-mirror.md),
+    [3256](bug-3256-quadratic-cancellation.md), [3257](bug-3257-idle-streams.md), [3258](bug-3258-wall-clock-in-outage.md),
+    [3259](bug-3259-discarded-snapshot.md), [3260](bug-3260-nowait-read-blocks.md), [3261](bug-3261-version-change-wastes-slot.md),
+    [3262](bug-3262-details-in-overload.md)
 
 ## Versions
 
@@ -198,6 +215,17 @@ A bug file is listed under the decision that it concerns, or under the one that 
     [2302](bug-2302-linked-site-finds-no-publisher.md), [2342](bug-2342-link-target-accepts-old-export.md)
 - [Resizing a running deployment](resize.md)
 - [The formats of 0.3.0](formats-0.3.0.md)
+- [Table transfers that outlast the freshness bound](table-transfers.md)
+  - Bugs: [3300](bug-3300-resize-after-update.md), [3301](bug-3301-limit-during-resize.md), [3302](bug-3302-restart-during-resize.md),
+    [3303](bug-3303-empty-worker-starves.md), [3304](bug-3304-staged-resize-evicts-table.md), [3305](bug-3305-unbounded-memory.md),
+    [3306](bug-3306-half-of-a-pool.md), [3307](bug-3307-early-retirement.md), [3308](bug-3308-restart-downloads-replaced-table.md),
+    [3309](bug-3309-narrow-lanes.md), [3310](bug-3310-rotation-during-resize.md), [3311](bug-3311-waits-for-a-lagging-minority.md),
+    [3312](bug-3312-partial-lane-reload.md)
+- [When a replica is current, and who may depose a leader](current-replicas.md)
+  - Bugs: [3150](bug-3150-lapsed-command-takes-effect.md), [3151](bug-3151-standby-write-strands-store.md), [3152](bug-3152-needed-publisher-is-safe-to-stop.md),
+    [3153](bug-3153-isolated-store-counts-as-quorum.md), [3154](bug-3154-isolated-leader-answers.md), [3155](bug-3155-paused-store-reports-rollback.md),
+    [3156](bug-3156-stalled-reads-stop-publisher.md), [3157](bug-3157-standby-status-hides-faults.md), [3158](bug-3158-command-blocks-at-isolated-leader.md),
+    [3159](bug-3159-restarted-store-needs-other-operator.md), [3160](bug-3160-store-without-cell-links-counts.md)
 
 ## Feeds
 
@@ -235,6 +263,21 @@ A bug file is listed under the decision that it concerns, or under the one that 
     [2140](bug-2140-reset-without-feeds-removes-first-list.md)
 - [Removing a false positive](false-positive-removal.md)
   - Bugs: [313](bug-313-popular-sites-file.md), [882](bug-882-allow-leaves-literal-url.md), [892](bug-892-popular-site-line.md)
+- [One decision per entry, and one below it](decision-layers.md)
+  - Bugs: [3000](bug-3000-feed-rollback-ignores-overrides.md), [3001](bug-3001-rollback-misses-pending-changes.md), [3002](bug-3002-expiring-decision-ends-permanent-one.md),
+    [3003](bug-3003-allowed-url-with-encoded-delimiter.md), [3004](bug-3004-export-round-trip.md), [3005](bug-3005-update-leaves-false-positive-listed.md),
+    [3006](bug-3006-full-list-blocks-all-expiries.md), [3007](bug-3007-rollback-hides-undone-decisions.md), [3008](bug-3008-rollback-outlasts-changed-report.md),
+    [3009](bug-3009-clock-step-ends-decisions.md), [3010](bug-3010-upgrade-relists-allowed-fragment-url.md), [3011](bug-3011-upgrade-keeps-withdrawn-entries.md),
+    [3012](bug-3012-published-indicator-outlasts-validity.md), [3013](bug-3013-publisher-lacks-rollback-target.md)
+- [The history of a feed's files](feed-history.md)
+  - Bugs: [3050](bug-3050-interrupted-download-confirmed-by-304.md), [3051](bug-3051-downloaded-page-counts-as-whole-feed.md), [3052](bug-3052-invalid-settings-replicate-token.md),
+    [3053](bug-3053-stalled-server-stops-other-downloads.md), [3054](bug-3054-download-interval-uses-wall-clock.md), [3055](bug-3055-feed-download-ignores-no-proxy.md),
+    [3056](bug-3056-taxii-request-lacks-accept-header.md), [3057](bug-3057-encoded-download-is-never-whole.md), [3058](bug-3058-accept-applies-stale-download.md),
+    [3059](bug-3059-takeover-stops-indicator-expiry.md), [3060](bug-3060-resize-at-standby-outdates-feed.md), [3061](bug-3061-lost-importer-outdates-feed.md),
+    [3062](bug-3062-cut-at-line-end-removes-entries.md), [3063](bug-3063-old-copy-with-new-time.md), [3064](bug-3064-small-falls-not-summed.md),
+    [3065](bug-3065-importers-starve-feed.md), [3070](bug-3070-defanged-dots.md), [3071](bug-3071-stix-hostname.md),
+    [3072](bug-3072-stix-revocation-in-later-file.md), [3073](bug-3073-misp-domain-without-url.md), [3074](bug-3074-host-path-and-address.md),
+    [3075](bug-3075-report-lists-references.md), [3076](bug-3076-adblock-rule-wider-than-entry.md)
 
 ## Keys and operations
 
@@ -269,6 +312,13 @@ A bug file is listed under the decision that it concerns, or under the one that 
   - Bugs: [506](bug-506-dead-and-stalled-threads.md), [519](bug-519-missing-alerts.md), [736](bug-736-canary-metric.md)
 - [Planning a pool, and moving to it](pool-planning.md)
 - [Sizing profile `small`, and pacing `check`](small-profile-sizing.md)
+- [Blocks of the manual that stop at a failure](manual-blocks.md)
+  - Bugs: [3100](bug-3100-backup-in-conflict.md), [3101](bug-3101-cancelled-restore.md), [3102](bug-3102-second-publisher-key.md),
+    [3103](bug-3103-blocks-ignore-failures.md), [3104](bug-3104-retired-root-signed-profiles.md), [3105](bug-3105-reload-releases-statement.md),
+    [3106](bug-3106-returning-store-ignores-restore.md), [3107](bug-3107-revoked-node-asks-for-reload.md), [3108](bug-3108-unconfirmed-export.md),
+    [3109](bug-3109-seeded-store-never-joins.md), [3110](bug-3110-full-key-statement.md), [3111](bug-3111-stalled-host-hangs-commands.md),
+    [3112](bug-3112-dead-frontend-blocks-drain.md), [3113](bug-3113-directory-precedes-cell.md)
+- [Which waits after a restart can end](restart-waits.md)
 
 ## Tests, code and manual
 
