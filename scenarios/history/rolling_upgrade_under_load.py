@@ -40,7 +40,7 @@ def test_upgrade():
         *f"--set settings.worker_lane_bytes={get_option('lane', 9000)} {get_option('options', '--profile fleet')}".split(),
     )
     cluster.launch_nodes("--timeout", 120, command="cluster up")
-    cluster.filter_source = cluster.filter_directory if any(cluster.filter_directory.glob("*")) else None
+    filter_source = cluster.filter_directory if any(cluster.filter_directory.glob("*")) else None
     load = LookupCluster.start_load(
         cluster,
         f"--clients {CLIENT_COUNT} --records {RECORD_COUNT} --rate 20 --listed-share 0.1 --duration-ms 7000000 --link-threads 1 --submit-threads 1",
@@ -118,7 +118,7 @@ def test_upgrade():
                 )
 
     wait_for_clients(publish_update(0))
-    agent = MonitoredAgent(0, cluster.client_file, cluster.filter_source)
+    agent = MonitoredAgent(0, cluster.client_file, filter_source)
     wait_or_fail(lambda: agent.check_url(f"http://{LEDGER_URL}/")["status"] == "listed")
     agent.start_checks(lambda _: f"http://{LEDGER_URL}/", 0.5)
     first_index = len(read_series())
