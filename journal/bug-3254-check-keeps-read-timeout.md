@@ -8,6 +8,6 @@
 
 **Fix.** At a read timeout the stream reads the `hello` of a second connection, and keeps waiting if that allows a longer timeout. So an agent that greets but never answers still ends in a refusal.
 
-**Tests.** `read_timeout_follows_the_check_timeout_of_the_agent` in `agent_api.rs`. The tester's script takes over 100 s, and is not in CI.
+**Tests.** `read_timeout_follows_the_check_timeout_of_the_agent` in `agent_api.rs`. The script of the find takes over 100 s, and is not in CI.
 
 **Cost.** A stopped agent is reported up to 10 s later.

@@ -22,7 +22,6 @@ pub(crate) const PREVIOUS_KEY_LIFETIME: Duration = Duration::from_secs(120);
 const RESPONSES_PER_TICK: u8 = 2;
 const HELLO_SIZE: usize = TrailerKind::ClientHello.get_size();
 
-/// A handshake that awaits its response.
 /// The result of [`ClientLink::create_unrelated_hello`]. It fits every [`Shape`].
 pub struct UnrelatedHello([u8; HELLO_SIZE]);
 
@@ -34,6 +33,7 @@ impl UnrelatedHello {
     }
 }
 
+/// A handshake that awaits its response.
 struct Hello {
     ephemeral: Ephemeral,
     trailer: [u8; HELLO_SIZE],
