@@ -268,7 +268,8 @@ A bug file is listed under the decision that it concerns, or under the one that 
     [3003](bug-3003-allowed-url-with-encoded-delimiter.md), [3004](bug-3004-export-round-trip.md), [3005](bug-3005-update-leaves-false-positive-listed.md),
     [3006](bug-3006-full-list-blocks-all-expiries.md), [3007](bug-3007-rollback-hides-undone-decisions.md), [3008](bug-3008-rollback-outlasts-changed-report.md),
     [3009](bug-3009-clock-step-ends-decisions.md), [3010](bug-3010-upgrade-relists-allowed-fragment-url.md), [3011](bug-3011-upgrade-keeps-withdrawn-entries.md),
-    [3012](bug-3012-published-indicator-outlasts-validity.md), [3013](bug-3013-publisher-lacks-rollback-target.md)
+    [3012](bug-3012-published-indicator-outlasts-validity.md), [3013](bug-3013-publisher-lacks-rollback-target.md), [3430](bug-3430-withdrawal-deletes-too-much.md),
+    [3431](bug-3431-update-ends-no-earlier-indicator.md)
 - [The history of a feed's files](feed-history.md)
   - Bugs: [3050](bug-3050-interrupted-download-confirmed-by-304.md), [3051](bug-3051-downloaded-page-counts-as-whole-feed.md), [3052](bug-3052-invalid-settings-replicate-token.md),
     [3053](bug-3053-stalled-server-stops-other-downloads.md), [3054](bug-3054-download-interval-uses-wall-clock.md), [3055](bug-3055-feed-download-ignores-no-proxy.md),
@@ -277,7 +278,8 @@ A bug file is listed under the decision that it concerns, or under the one that 
     [3062](bug-3062-cut-at-line-end-removes-entries.md), [3063](bug-3063-old-copy-with-new-time.md), [3064](bug-3064-small-falls-not-summed.md),
     [3065](bug-3065-importers-starve-feed.md), [3070](bug-3070-defanged-dots.md), [3071](bug-3071-stix-hostname.md),
     [3072](bug-3072-stix-revocation-in-later-file.md), [3073](bug-3073-misp-domain-without-url.md), [3074](bug-3074-host-path-and-address.md),
-    [3075](bug-3075-report-lists-references.md), [3076](bug-3076-adblock-rule-wider-than-entry.md)
+    [3075](bug-3075-report-lists-references.md), [3076](bug-3076-adblock-rule-wider-than-entry.md), [3432](bug-3432-taxii-page-ignores-revocation.md),
+    [3433](bug-3433-edit-after-whole-second-time.md)
 
 ## Keys and operations
 

@@ -133,6 +133,8 @@ impl<'a> Collector<'a> {
             self.entries.cancel_entries(&hashes);
         }
         let expiry_times = list_expiry_times(&self.versions, |hash| self.entries.get_occurrence_count(hash));
+        let withdrawn_hashes = self.withdrawn_entries.iter().map(|entry| entry.hash);
+        let withdrawn_hashes = withdrawn_hashes.filter(|hash| self.entries.find_entry(hash).is_none()).collect();
         if !self.withdrawn_entries.is_empty() {
             self.entries.append_entries(std::mem::take(&mut self.withdrawn_entries));
             self.entries.remove_duplicates(max_records).map_err(|reason| ImportError { file: None, reason })?;
@@ -151,6 +153,7 @@ impl<'a> Collector<'a> {
             expiry_times,
             is_export: self.is_export,
             expired_hashes: self.expired_hashes,
+            withdrawn_hashes,
             skipped: self.skipped,
             warnings: self.warnings,
             warning_count: self.warning_count,

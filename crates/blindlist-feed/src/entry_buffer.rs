@@ -282,12 +282,8 @@ impl EntryBuffer {
         Ok(())
     }
 
-    /// Makes the withdrawal of `location` a delete, which yields to any upsert that the import keeps. Fails
-    /// unless the file is an update.
+    /// Makes the withdrawal of `location` a delete, which yields to any upsert that the import keeps.
     pub fn add_withdrawal(&mut self, location: &Location) -> Result<(), SkipReason> {
-        if self.options.mode == ImportMode::Replace {
-            return Err(SkipReason::NotAThreat);
-        }
         let first_index = self.entries.len();
         self.add_entry(location, None, "", false)?;
         self.withdrawn_entries.extend(self.entries.drain(first_index..));

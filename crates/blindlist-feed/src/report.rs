@@ -77,8 +77,10 @@ pub struct Import {
     pub expiry_times: Vec<([u8; 32], u64)>,
     /// Whether a line comes from `export --urls`.
     pub is_export: bool,
-    /// The entries of the indicators that have ceased to be valid, in ascending order. Another one may still list them.
+    /// The entries of the indicators that have expired or are revoked, in ascending order. Another one may still list them.
     pub expired_hashes: Vec<[u8; 32]>,
+    /// The deletes that only withdrawn rows state. Unlike the others, they end no exception.
+    pub withdrawn_hashes: Vec<[u8; 32]>,
     /// The first skipped entries, in input order, at most `max_skipped_samples`.
     pub skipped: Vec<SkippedEntry>,
     /// Number of skipped entries, including those not in `skipped`.

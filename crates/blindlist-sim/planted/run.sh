@@ -151,7 +151,7 @@ check_planted_bug keys-never-repeated blindlist-server/src/frontend/workers/pool
     '} else if routed.is_repeatable' '} else if false' \
     every_seed_keeps 'Liveness violated'
 check_planted_bug worker-without-version blindlist-server/src/frontend/workers/pool.rs \
-    'status.held.contains(&header.version)' '!status.held.is_empty()' \
+    'status.held.contains(&version)' '!status.held.is_empty()' \
     every_seed_keeps 'Liveness violated'
 check_planted_bug ignored-version-tag blindlist-client/src/versions/listings.rs \
     ' && self.tag == compute_version_tag(&self.key, version)' '' \
@@ -160,7 +160,8 @@ check_planted_bug missing-suspected blindlist-client/src/queue/mod.rs \
     'check.report_suspected(now);' 'if targets.is_some() { check.report_suspected(now); }' \
     every_seed_keeps 'was not suspected at once'
 check_planted_bug wrong-suspected blindlist-client/src/queue/check.rs \
-    'if !self.filter_matches.is_empty() {' 'if true {' \
+    'if !self.filter_matches.is_empty() {
+            self.send_suspicion(' 'if true { self.send_suspicion(' \
     every_seed_keeps 'suspected without a match'
 check_planted_bug missing-first-match blindlist-client/src/queue/delivery.rs \
     'check.report_first_match(now, version, &self.answered_version);' '' \

@@ -50,6 +50,8 @@ pub struct Contents {
     pub(crate) exceptions: BTreeSet<String>,
     /// When published records end, in Unix seconds and in ascending hash order.
     pub(crate) expiry_times: Vec<(Hash, u64)>,
+    /// The deletes that end no exception.
+    pub(crate) withdrawn_hashes: BTreeSet<Hash>,
 }
 
 impl From<Import> for Contents {
@@ -58,6 +60,7 @@ impl From<Import> for Contents {
             entries: import.changes.par_iter().zip(import.expressions).map(convert_change).collect(),
             exceptions: import.exceptions.into_iter().map(|exception| exception.expression.into()).collect(),
             expiry_times: import.expiry_times,
+            withdrawn_hashes: import.withdrawn_hashes.into_iter().collect(),
         }
     }
 }
@@ -94,13 +97,15 @@ impl Contents {
         entries.dedup_by_key(|entry| entry.hash);
         let exception_hashes: BTreeSet<_> = exceptions.iter().map(|expression| hash_expression(expression)).collect();
         entries.retain(|entry| entry.value.is_none() || !exception_hashes.contains(&entry.hash));
-        Ok(Self { entries, exceptions, expiry_times: Vec::new() })
+        Ok(Self { entries, exceptions, ..Self::default() })
     }
 
-    /// Makes the record of each hash of `expiry_times` end at its time, in Unix seconds.
+    /// Makes the record of each hash of `expiry_times` end at its time, in Unix seconds. [`WITHDRAWAL_TIME`] marks a delete.
     pub fn with_expiry_times(self, mut expiry_times: Vec<(Hash, u64)>) -> Self {
+        let withdrawals = expiry_times.extract_if(.., |(_, time)| *time == WITHDRAWAL_TIME);
+        let withdrawn_hashes = withdrawals.map(|(hash, _)| hash).collect();
         expiry_times.par_sort_unstable();
-        Self { expiry_times, ..self }
+        Self { expiry_times, withdrawn_hashes, ..self }
     }
 
     /// Returns a digest that depends neither on the format nor on the order of a file.
@@ -114,6 +119,9 @@ impl Contents {
         hasher.finalize().into()
     }
 }
+
+/// The expiry time of a delete that withdraws a report, and so ends no exception.
+pub const WITHDRAWAL_TIME: u64 = 0;
 
 /// Returns the time of `hash` among the sorted `expiry_times`.
 pub(crate) fn find_expiry_time(expiry_times: &[(Hash, u64)], hash: &Hash) -> Option<u64> {

@@ -47,7 +47,7 @@ use blindlist_feed::{Location, SkipReason, parse_location};
 pub use allowlist::{AllowReport, list_exempt_hashes};
 pub use audit::{AuditEvent, AuditNote};
 pub use catalog::{HeldEntry, HoldCause};
-pub use contents::Contents;
+pub use contents::{Contents, WITHDRAWAL_TIME};
 pub use editor::{EditContext, Failure, IsCurrent, ListEditor, Planner, PublishReport, Query, VersionWriter};
 pub use entry::Override;
 pub use exceptions::create_exception;

@@ -75,7 +75,7 @@ impl Sources<'_> {
         contents: Contents,
         options: &ManualOptions,
     ) -> Result<(Update, Omissions), SourceError> {
-        let Contents { mut entries, exceptions, expiry_times } = contents;
+        let Contents { mut entries, exceptions, expiry_times, withdrawn_hashes } = contents;
         if entries.iter().rev().take_while(|entry| is_reserved_key(&entry.hash)).any(|entry| entry.value.is_some()) {
             return Err(SourceError::ReservedHash);
         }
@@ -85,7 +85,9 @@ impl Sources<'_> {
         let is_replaced = |expression: &String| {
             let (hash, is_stated) = (hash_expression(expression), exceptions.contains(expression));
             match options.mode {
-                ManualMode::Update => is_stated || find_stated_entry(&entries, &hash).is_some(),
+                ManualMode::Update => {
+                    is_stated || (find_stated_entry(&entries, &hash).is_some() && !withdrawn_hashes.contains(&hash))
+                }
                 ManualMode::Replace => true,
                 ManualMode::ReplaceWithExport => is_stated != self.has_exception(&hash),
             }
@@ -108,7 +110,10 @@ impl Sources<'_> {
             }
             let value = stated.first().and_then(|stated| stated.value.clone());
             entry.statements.is_approved |= value.is_some() && !options.hold_popular_sites;
-            let expiry_time = find_expiry_time(&expiry_times, hash).into_iter().chain(expiry_time).min();
+            // The indicator of an earlier publication may be another one, which this update leaves valid.
+            let earlier_time = entry.statements.get_record_expiry_time().filter(|_| !is_replacement).unwrap_or(0);
+            let stated_time = find_expiry_time(&expiry_times, hash).map(|time| time.max(earlier_time));
+            let expiry_time = stated_time.into_iter().chain(expiry_time).min();
             let is_unchanged = || self.get_record(hash) == value.as_ref().map(|value| value.to_record(hash));
             match options.mode {
                 ManualMode::Update => entry.statements.apply_update(value, expiry_time, has_feeds),

@@ -101,6 +101,11 @@ impl Statements {
         }
     }
 
+    /// Returns when the present decision ends, if it lists the entry.
+    pub fn get_record_expiry_time(&self) -> Option<u64> {
+        self.expiry.as_ref().filter(|_| self.decision.has_record()).map(|expiry| expiry.time)
+    }
+
     pub fn get_permanent(&self) -> &Decision {
         self.expiry.as_ref().map_or(&self.decision, |expiry| &expiry.permanent)
     }

@@ -95,9 +95,8 @@ fn add_indicator(indicator: &StixObject, buffer: &mut EntryBuffer) -> Result<(),
     let values = indicator.pattern.as_deref().filter(|_| is_stix_pattern).and_then(pattern::list_values);
     if indicator.revoked == Some(true) || labels().any(|label| is_withdrawal(label)) {
         buffer.may_be_empty = true;
-        let locations = values.iter().flat_map(|(values, _)| values).filter_map(|url| parse_location(url).ok());
-        let withdrawn_count = locations.filter(|location| buffer.add_withdrawal(location).is_ok()).count();
-        return if withdrawn_count > 0 { Ok(()) } else { Err(SkipReason::NotAThreat) };
+        values.iter().for_each(|(values, _)| record_end(values, buffer));
+        return Err(SkipReason::NotAThreat);
     }
     let (values, has_other_alternative) = values.ok_or(SkipReason::UnsupportedPattern)?;
     if values.is_empty() {
@@ -109,8 +108,8 @@ fn add_indicator(indicator: &StixObject, buffer: &mut EntryBuffer) -> Result<(),
     buffer.next_change_time = future_times.chain(buffer.next_change_time).min();
     buffer.next_start_time = start.filter(|time| *time > now).into_iter().chain(buffer.next_start_time).min();
     let has_expired = end.is_some_and(|end| end <= now);
-    for location in values.iter().filter(|_| has_expired).filter_map(|url| parse_location(trim_padding(url)).ok()) {
-        buffer.expired_hashes.extend(location.list_hashes());
+    if has_expired {
+        record_end(&values, buffer);
     }
     if has_expired || start.is_some_and(|start| now < start) {
         buffer.may_be_empty = true;
@@ -126,6 +125,13 @@ fn add_indicator(indicator: &StixObject, buffer: &mut EntryBuffer) -> Result<(),
         buffer.record_result(result);
     }
     Ok(())
+}
+
+/// Records that an indicator of `urls` has expired or is revoked. That is no delete, since others may list them.
+fn record_end(urls: &[String], buffer: &mut EntryBuffer) {
+    for location in urls.iter().filter_map(|url| parse_location(trim_padding(url)).ok()) {
+        buffer.expired_hashes.extend(location.list_hashes());
+    }
 }
 
 /// STIX requires RFC 3339 in UTC.

@@ -214,9 +214,9 @@ fn entry_expires_with_the_last_current_indicator_that_lists_it() {
 }
 
 #[test]
-fn revoked_indicator_of_an_update_is_a_delete() {
+fn revoked_indicator_of_an_update_has_ended_and_is_no_delete() {
     let files = [json!({}), json!({"revoked": true})].map(|members| create_indicator("a.test", members).to_string());
     let readers = files.iter().map(|file| ("feed", file.as_bytes()));
     let import = import_readers(readers, &create_options(ImportMode::Update), &|_| {}).unwrap();
-    assert_eq!(import.changes, [Change::Delete(hash_expression("a.test/"))]);
+    assert_eq!((import.changes, import.expired_hashes), (Vec::new(), vec![hash_expression("a.test/")]));
 }

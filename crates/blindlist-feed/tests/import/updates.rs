@@ -152,6 +152,18 @@ fn withdrawn_row_of_an_update_is_a_delete() {
 }
 
 #[test]
+fn unconfirmed_or_filtered_row_of_an_update_is_no_delete() {
+    let mut filtering = create_options(ImportMode::Update);
+    filtering.settings.row_filter.push("team=mail".parse().unwrap());
+    for (text, options) in [
+        ("url,verified\nb.test,yes\na.test,no\n", create_options(ImportMode::Update)),
+        ("url,status,team\nb.test,online,mail\na.test,false positive,web\n", filtering),
+    ] {
+        assert_expressions(&import_with_options(text, &options).unwrap(), &["b.test/"]);
+    }
+}
+
+#[test]
 fn update_keeps_both_the_delete_and_the_exception_of_a_url() {
     let update = "{\"op\":\"delete\",\"url\":\"a.test\"}\n{\"op\":\"upsert\",\"url\":\"a.test\",\"exception\":true}\n";
     let import = import_update(update).unwrap();

@@ -237,3 +237,37 @@ fn published_indicator_ends_at_its_valid_until_unless_another_source_lists_it() 
         publisher.expect_list("feed.example\npinned.example\npermanent.example\n");
     }
 }
+
+/// Publishes an update with the indicator `id` of `host`, which has the further `members`.
+fn publish_indicator(publisher: &Publisher, id: &str, host: &str, mut members: serde_json::Value) {
+    (members["type"], members["id"]) = ("indicator".into(), id.into());
+    members["pattern"] = format!("[domain-name:value = '{host}']").into();
+    publisher.publish_text(&format!("{members}\n"), create_options(ManualMode::Update)).unwrap();
+}
+
+fn create_validity(duration: std::time::Duration) -> serde_json::Value {
+    let valid_until = humantime::format_rfc3339_seconds(std::time::SystemTime::now() + duration);
+    serde_json::json!({"valid_until": valid_until.to_string()})
+}
+
+#[test]
+fn indicator_of_an_update_shortens_no_earlier_one() {
+    let publisher = Publisher::new();
+    publish_indicator(&publisher, "a", "a.example", create_validity(DAY * 3 / 2));
+    publish_indicator(&publisher, "b", "a.example", create_validity(DAY / 2));
+    for expected_count in [1, 0] {
+        publisher.advance_clock(DAY);
+        assert_eq!(publisher.list_records().len(), expected_count);
+    }
+}
+
+/// Bug 3431: an entry does not record which indicators list it.
+#[test]
+#[should_panic(expected = "the indicator has ended")]
+fn known_issue_3431_update_ends_the_indicator_of_an_earlier_publication() {
+    let publisher = Publisher::new();
+    publish_indicator(&publisher, "a", "a.example", serde_json::json!({}));
+    publish_indicator(&publisher, "a", "a.example", create_validity(DAY / 2));
+    publisher.advance_clock(DAY);
+    assert!(publisher.list_records().is_empty(), "the indicator has ended");
+}

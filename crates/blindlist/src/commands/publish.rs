@@ -9,7 +9,7 @@ use blindlist_api::publisher_api::{
     GuardInput, Publication, PublicationResult, RequestHeader, encode_expiry_times, send_publication,
 };
 use blindlist_feed::{FileSummary, ImportMode, SkipReason, SkippedEntry};
-use blindlist_sources::{HoldCause, Omissions, SizeOverrides, create_exception};
+use blindlist_sources::{HoldCause, Omissions, SizeOverrides, WITHDRAWAL_TIME, create_exception};
 use blindlist_table::Change;
 use serde::Serialize;
 
@@ -130,6 +130,7 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
             escape_text(&entry.to_string())
         );
     }
+    import.expiry_times.extend(import.withdrawn_hashes.iter().map(|hash| (*hash, WITHDRAWAL_TIME)));
     let state = encode_expiry_times(&import.expiry_times);
     let guard = GuardInput {
         accept_size: false,

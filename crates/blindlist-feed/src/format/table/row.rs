@@ -129,6 +129,7 @@ impl ColumnLayout {
         let from_flag = |is_threat| match is_threat {
             true => Verdict::Threat,
             false if is_report_flag() => Verdict::Inactive,
+            false if column.role == Role::PositiveFlag => Verdict::Unconfirmed,
             false => Verdict::Benign,
         };
         match column.role {
@@ -198,7 +199,7 @@ impl ColumnLayout {
         // The status of a delete gives its reason.
         if !(is_selected && row.get_value(Role::Operation).eq_ignore_ascii_case("delete")) {
             if verdict > Verdict::Threat {
-                return Ok(self.withdraw_row(read_location, verdict, buffer)?);
+                return Ok(self.withdraw_row(read_location, verdict, is_selected, buffer)?);
             } else if let Some((name, value)) = row.undeclared_cell {
                 let is_type = row.get_value(Role::Type) == value;
                 parse_location(&text)
@@ -241,6 +242,7 @@ impl ColumnLayout {
         &self,
         read_location: impl Fn() -> Result<Location, SkipReason>,
         verdict: Verdict,
+        is_selected: bool,
         buffer: &mut EntryBuffer,
     ) -> Result<(), SkipReason> {
         if verdict == Verdict::Inactive {
@@ -251,9 +253,12 @@ impl ColumnLayout {
         if self.has_time_column && self.settings.conflict_winner.is_none() {
             buffer.add_ambiguity(&location, Ambiguity::UnorderedWithdrawal);
         }
-        // In an update this is a delete under a misnamed `op` column, which deletes nothing.
-        let is_delete = verdict == Verdict::Removal && buffer.options.mode == ImportMode::Update;
-        if is_delete { Err(SkipReason::InvalidOperation) } else { buffer.add_withdrawal(&location) }
+        match (buffer.options.mode, verdict) {
+            // This is a delete under a misnamed `op` column, which deletes nothing.
+            (ImportMode::Update, Verdict::Removal) => Err(SkipReason::InvalidOperation),
+            (ImportMode::Update, Verdict::Benign) if is_selected => buffer.add_withdrawal(&location),
+            _ => Err(SkipReason::NotAThreat),
+        }
     }
 
     fn describe_undeclared_value(&self, name: &str, value: &str) -> RowError {

@@ -45,6 +45,8 @@ pub(in crate::format) enum Verdict {
     Inactive,
     /// As `Benign`, but in an update the row is a delete without `op`.
     Removal,
+    /// As `Benign`, but the row only fails to confirm a threat, so in an update it deletes nothing.
+    Unconfirmed,
     /// No row of the file lists the location.
     Benign,
 }
