@@ -4,7 +4,7 @@
 ///
 /// By default glibc raises this threshold after the first such buffer, and each thread's arena then keeps several.
 pub fn fix_mmap_threshold() {
-    #[cfg(target_env = "gnu")]
+    #[cfg(all(target_os = "linux", target_env = "gnu"))]
     #[allow(unsafe_code, reason = "mallopt has no safe wrapper")]
     // SAFETY: `mallopt` takes no pointer and locks the allocator itself.
     unsafe {

@@ -174,11 +174,11 @@ mod tests {
     fn load_follows_the_tick_and_the_stripes_of_a_later_link_profile() {
         let DeploymentSpec { generation, settings, .. } = DeploymentSpec::new(Profile::Fleet, 1_000_000).unwrap();
         let link_profile =
-            LinkProfile { request_interval_ms: 10_000, stripe_count: 1, ..generation.create_link_profile() };
+            LinkProfile { request_interval_ms: 10_000, stripe_count: 4, ..generation.create_link_profile() };
         let later = generation.with_link_profile(&link_profile);
         assert_eq!(get_batch_size(&later, &settings), 3 * get_batch_size(&generation, &settings) - 2);
         assert!(
-            get_scanned_bytes(&later, &settings).unwrap() > 3.0 * get_scanned_bytes(&generation, &settings).unwrap()
+            3.0 * get_scanned_bytes(&later, &settings).unwrap() < get_scanned_bytes(&generation, &settings).unwrap()
         );
     }
 

@@ -30,7 +30,7 @@ mod disabled {
             match *self {}
         }
 
-        pub fn get_config_path(&self, _: ProcessName) -> PathBuf {
+        pub fn get_config_path(&self, _: impl Into<ProcessName>) -> PathBuf {
             match *self {}
         }
 

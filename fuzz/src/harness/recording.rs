@@ -19,6 +19,8 @@ use super::{Harness, Step, Subject, TRUST};
 const MAX_TICK_COUNT: usize = 400;
 /// The ticks in which a client's checks are answered.
 const CHECK_TICKS: usize = 10;
+/// How often the publisher receives a report that has not changed.
+const REPORT_REFRESH_TICKS: usize = 4;
 
 /// Two runs: the first starts with empty disks and publishes version 1, the second restarts and publishes two successors.
 pub static RECORDING: LazyLock<Recording> = LazyLock::new(|| {
@@ -83,6 +85,7 @@ struct Run {
     last_reports: BTreeMap<(Subject, Subject), ReplicaReport>,
     /// The parts of key statements that each process has received. Their senders repeat them for ever.
     key_fragments: BTreeSet<(Subject, Vec<u8>)>,
+    tick_count: usize,
 }
 
 impl Run {
@@ -93,11 +96,15 @@ impl Run {
     }
 
     fn run_tick(&mut self) {
+        self.tick_count += 1;
+        // A publisher acts only on recent reports.
+        let is_refresh_tick = self.tick_count.is_multiple_of(REPORT_REFRESH_TICKS);
+        let is_refreshed = |receiver| is_refresh_tick && receiver == Subject::Server(NodeId::new_publisher(0));
         for sender in Subject::iter_all() {
             self.run_step(sender, Step::Tick);
             for (receiver, kind, body) in self.members[&sender].0.sent_frames.clone() {
                 let is_new = match kind {
-                    ReplicaReport::KIND => self.is_new_report((sender, receiver), &body),
+                    ReplicaReport::KIND => self.is_new_report((sender, receiver), &body) || is_refreshed(receiver),
                     KeyFragmentHeader::KIND => self.key_fragments.insert((receiver, body.to_vec())),
                     _ => true,
                 };
