@@ -242,7 +242,7 @@ fn published_indicator_ends_at_its_valid_until_unless_another_source_lists_it() 
 fn publish_indicator(publisher: &Publisher, id: &str, host: &str, mut members: serde_json::Value) {
     (members["type"], members["id"]) = ("indicator".into(), id.into());
     members["pattern"] = format!("[domain-name:value = '{host}']").into();
-    publisher.publish_text(&format!("{members}\n"), create_options(ManualMode::Update)).unwrap();
+    publisher.publish_text(format!("{members}\n"), create_options(ManualMode::Update)).unwrap();
 }
 
 fn create_validity(duration: std::time::Duration) -> serde_json::Value {
