@@ -175,7 +175,11 @@ pub fn parse_location(text: &str) -> Result<Location, SkipReason> {
     if !has_defanged_scheme && !contains_any(text, b"[]({\\") {
         return result;
     }
-    let mut text = DEFANGED_SPELLINGS.iter().fold(text.to_owned(), |text, (from, to)| text.replace(from, to));
+    // Without its backslash, the host of `a.test\.@b.test` would be a user name, and its path would choose the host.
+    let has_host_in_path =
+        text.split_once('\\').and_then(|(_, path)| path.split('/').next()).is_some_and(|segment| segment.contains('@'));
+    let spellings = DEFANGED_SPELLINGS.iter().filter(|(from, _)| !(has_host_in_path && from.starts_with('\\')));
+    let mut text = spellings.fold(text.to_owned(), |text, (from, to)| text.replace(from, to));
     if has_defanged_scheme && has_scheme(&text) {
         text.replace_range(.."http".len(), "http");
     }

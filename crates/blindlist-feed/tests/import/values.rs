@@ -180,3 +180,10 @@ fn each_defanged_dot_lists_the_host_that_it_hides() {
     );
     assert_expressions(&import_list(r"https://a.test/x\..\y"), &["a.test/y"]);
 }
+
+#[test]
+fn backslash_before_an_at_sign_ends_the_host() {
+    for url in [r"https://a.test\.@b.test/", r"hxxps://a[.]test\.@b[.]test/"] {
+        assert_expressions(&import_list(format!("{url}\n")), &["a.test/.@b.test/"]);
+    }
+}
