@@ -165,7 +165,7 @@ A bug file is listed under the decision that it concerns, or under the one that 
     [3253](bug-3253-limits-applied-to-commands.md), [3254](bug-3254-check-keeps-read-timeout.md), [3255](bug-3255-slow-mirror.md),
     [3256](bug-3256-quadratic-cancellation.md), [3257](bug-3257-idle-streams.md), [3258](bug-3258-wall-clock-in-outage.md),
     [3259](bug-3259-discarded-snapshot.md), [3260](bug-3260-nowait-read-blocks.md), [3261](bug-3261-version-change-wastes-slot.md),
-    [3262](bug-3262-details-in-overload.md)
+    [3262](bug-3262-details-in-overload.md), [3436](bug-3436-exception-counts-as-false-match.md), [3437](bug-3437-slow-mirror-kept-after-failure.md)
 
 ## Versions
 

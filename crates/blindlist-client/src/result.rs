@@ -255,7 +255,7 @@ pub struct CheckEvent {
 #[non_exhaustive]
 pub enum CheckProgress {
     /// The SHA-256 of each expression that it matches, even if the cache proves that false. The updates that rest on
-    /// these matches follow, and a later prefilter can replace them.
+    /// these matches follow, and a later prefilter can replace them. None precede `NotListed` if it rests on an exception.
     FilterMatches(Vec<[u8; 32]>),
     /// The check waits for slots or a version and is not suspected: the prefilter has been read, or there is none.
     Waiting,

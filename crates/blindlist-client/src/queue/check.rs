@@ -315,6 +315,10 @@ impl Check {
 
     pub fn send_answer(self, now: Time, FreshVersion { number: version, valid_until }: FreshVersion) {
         let matches = self.url.as_ref().map(|url| self.findings.list_matches(url)).unwrap_or_default();
+        // An exception may have cancelled a match that is true for other URLs.
+        if matches.is_empty() && !self.findings.get_exception_indices().is_empty() {
+            self.events.send_progress(self.id, CheckProgress::FilterMatches(Vec::new()));
+        }
         let (threat_type, result) = match (matches.first(), self.defect) {
             (Some(first), _) => (Some(first.threat_type), CheckResult::Listed { version, matches }),
             (None, Some(defect)) => {

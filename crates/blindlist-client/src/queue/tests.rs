@@ -482,6 +482,22 @@ fn answer_from(fixture: &mut Fixture, lookups: &[Lookup], records: &[(&str, Reco
 }
 
 #[test]
+fn entry_that_an_exception_cancels_is_not_reported_as_a_false_match() {
+    let (mut fixture, (sender, progress)) = (Fixture::new(10), mpsc::channel());
+    // The second check is answered from the cache.
+    for id in 0..2 {
+        let target = blindlist_url::CheckTarget::parse(b"v.test/ok/").unwrap();
+        let mut check = Check::new(id, CallerId(0), target, fixture.now + TIMEOUT, ProgressSink(sender.clone()));
+        match_every_expression(&mut check);
+        fixture.plan_check(check);
+        let lookups = fixture.take_lookups(10);
+        let records = [("v.test/", RecordKind::Threat(ThreatType::Phishing)), ("v.test/ok/", RecordKind::Exception)];
+        answer_from(&mut fixture, &lookups, &records);
+        assert_eq!(progress.try_iter().last(), Some(CheckProgress::FilterMatches(Vec::new())), "id={id}");
+    }
+}
+
+#[test]
 fn exception_cancels_the_entries_that_cover_it_in_any_order_and_from_the_cache() {
     let threat = RecordKind::Threat(ThreatType::Phishing);
     let records = [
