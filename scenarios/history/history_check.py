@@ -597,9 +597,10 @@ def declare_restore(deployment, generator, backup_step, agent_threads):
         deployment.record_exports()
         list(map(deployment.wipe_disk, generator.sample(names, generator.choice([0, 3, len(names)]))))
         deployment.record_restore(backup_step)
-        run_site_shell("""send_files publisher backup.seed
+        serial = 127 + len(deployment.record["restores"])
+        run_site_shell(f"""send_files publisher backup.seed
             for party in publisher a b; do
-                blindlist init restore --dir $party/$site --seed $party/$site/public/backup.seed --discard-later-versions
+                blindlist init restore --dir $party/$site --seed $party/$site/public/backup.seed --discard-later-versions --serial {serial}
                 blindlist init restore --dir $party/$site --root-key $party/offline/root.toml
                 send_files $party $party-restore.toml
             done

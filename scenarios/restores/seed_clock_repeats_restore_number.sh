@@ -10,8 +10,9 @@ print_list | on_host publisher faketime -f $offset blindlist init seed --dir g1 
     fail_harness "init seed has failed"
 cp publisher/g1/public/{backup,first}.seed
 run_sections "Start the servers" || fail_harness "g1 is not ready"
-restore_options=--discard-later-versions
+serial=128
 for host in first.example second.example; do
+    restore_options="--discard-later-versions --serial $((serial++))"
     run_sections Restore || fail_harness "the restore has failed"
     publish_url $host >$host.json || fail_harness "publish has failed"
     run_publisher_command export --version "$(jq .version $host.json)" 2>>commands.log | sort | sha256sum >$host.digest

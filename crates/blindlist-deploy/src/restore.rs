@@ -32,6 +32,11 @@ impl StoredHistory {
         let result = if directory.exists() { read_files() } else { Ok(Self::default()) };
         result.map_err(|error| create_invalid_file_error(directory, error))
     }
+
+    /// Returns whether a restore of `base` would abandon the newest version.
+    pub(crate) fn exceeds(&self, base: VersionId) -> bool {
+        self.newest.is_some_and(|newest| newest.number >= base.number && newest != base.into())
+    }
 }
 
 /// Returns the declaration of the restore of `base` whose serial follows `last_serial` and those of the `nodes`.
@@ -57,7 +62,7 @@ pub(crate) fn check_later_versions(base: VersionId, nodes: &[(NodeId, Option<Sto
     let describe_loss = |&(node, history): &(NodeId, Option<StoredHistory>)| match history {
         None => Some(format!("{node} did not answer")),
         Some(history) => (history.newest)
-            .filter(|&newest| newest.number >= base.number && newest != base.into())
+            .filter(|_| history.exceeds(base))
             .map(|newest| format!("{node} has version {}", newest.number)),
     };
     let losses = Vec::from_iter(nodes.iter().filter_map(describe_loss));

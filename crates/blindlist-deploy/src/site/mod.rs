@@ -37,6 +37,7 @@ pub use self::machines::NewMachine;
 pub use self::node_keys::KeyMode;
 pub use self::receiver::receive_request;
 pub use self::remote::{NodeKeyState, PushedSeed};
+pub use self::restore::RestoreRequest;
 pub use self::seeding::{SeedOutcome, has_first_version};
 pub use self::signer_state::RootKey;
 use crate::config::{

@@ -4,12 +4,55 @@ use std::path::PathBuf;
 
 use blindlist_api::ApiError;
 use blindlist_protocol::{HistoryCertificate, Manifest, NodeId, Party, RestoreDeclaration, Role, Signed};
+use serde::{Deserialize, Serialize};
 
 use super::remote::HostRequest;
 use super::{DeploymentDirectory, RootKey, SitePlan, get_site_name};
 use crate::config::{NodeFile, read_toml, replace_toml};
 use crate::restore::check_later_versions;
 use crate::{StoredHistory, create_restore_declaration, map_in_parallel};
+
+/// The contents of `restore-request.toml`.
+#[derive(Serialize, Deserialize)]
+pub struct RestoreRequest {
+    /// Whether all three roots have signed `declaration`, and the party's nodes are in its history.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_started: bool,
+    /// The restore.
+    #[serde(flatten)]
+    pub declaration: RestoreDeclaration,
+}
+
+/// Returns whether `node` shows that the restore of `declaration` has started, so that a repetition continues it.
+///
+/// A publisher shows it by a version of the new history. That needs stores of both operators, so they continue too.
+fn has_started(declaration: &RestoreDeclaration, &(node, history): &(NodeId, Option<StoredHistory>)) -> bool {
+    history.is_some_and(|history| {
+        history.serial == declaration.serial && (node.role == Role::Store || history.exceeds(declaration.base))
+    })
+}
+
+/// Fails if one of `nodes` has versions of a history that is newer than that of `base`, and not below `min_serial`.
+///
+/// `--discard-later-versions` may have been passed before that history existed. Only a higher serial refers to it.
+fn check_newer_histories(
+    base: &Manifest,
+    min_serial: u16,
+    nodes: &[(NodeId, Option<StoredHistory>)],
+) -> Result<(), ApiError> {
+    let histories = nodes.iter().filter_map(|&(node, history)| Some((node, history?)));
+    let newest = histories
+        .filter(|(_, history)| u32::from(history.serial) > base.get_history_serial())
+        .filter(|(_, history)| history.serial >= min_serial && history.exceeds(base.compute_id()))
+        .max_by_key(|(_, history)| history.serial);
+    newest.map_or(Ok(()), |(node, StoredHistory { serial, .. })| {
+        Err(ApiError::InvalidRequest(format!(
+            "{node} has versions of history {serial}, which is newer than the backup; to keep them, start the nodes or \
+             restore a new export; to abandon them, all parties pass --discard-later-versions --serial {}",
+            serial.saturating_add(1)
+        )))
+    })
+}
 
 impl SitePlan {
     /// Fails if the restore of `declaration` would now abandon a version of the party's stores or publishers.
@@ -35,30 +78,57 @@ impl SitePlan {
 impl DeploymentDirectory {
     /// Asks the party's stores or publishers what they hold, and writes the request to restore `base`.
     ///
-    /// The serial is the lowest one that is at least `min_serial` and that the site knows to be unused.
+    /// The serial is at least `min_serial`. It is that of a started restore of `base`, or else the lowest unused one.
     pub fn request_restore(
         &self,
         plan: &SitePlan,
         base: &Manifest,
         min_serial: u16,
         discards_later_versions: bool,
+    ) -> Result<RestoreRequest, ApiError> {
+        let nodes = plan.fetch_histories();
+        // The signatures differ while the parties declare a new restore.
+        let certificate = self.read_history_certificate(|signed| signed.base == base.compute_id()).ok().flatten();
+        let started = (certificate.map(|certificate| certificate.declaration))
+            .filter(|signed| signed.serial >= min_serial && nodes.iter().any(|node| has_started(signed, node)));
+        let declaration = match started {
+            Some(declaration) => declaration,
+            None => self.create_next_declaration(plan.file.party, base, min_serial, &nodes, discards_later_versions)?,
+        };
+        let request = RestoreRequest { is_started: started.is_some(), declaration };
+        replace_toml(&self.get_file("restore-request"), &request).map(|()| request)
+    }
+
+    fn create_next_declaration(
+        &self,
+        party: Party,
+        base: &Manifest,
+        min_serial: u16,
+        nodes: &[(NodeId, Option<StoredHistory>)],
+        discards_later_versions: bool,
     ) -> Result<RestoreDeclaration, ApiError> {
-        let (nodes, trust) = (plan.fetch_histories(), self.read_trust()?.1);
-        let signed_serial =
-            self.read_signed_restore(plan.file.party)?.map_or(0, |signed| signed.get_unverified().serial);
+        check_newer_histories(base, min_serial, nodes)?;
+        let trust = self.read_trust()?.1;
+        let signed_serial = self.read_signed_restore(party)?.map_or(0, |signed| signed.get_unverified().serial);
         let base_serial = u16::try_from(base.get_history_serial()).unwrap_or(u16::MAX);
         let last_serial = signed_serial.max(base_serial).max(min_serial.saturating_sub(1));
         let declaration =
-            create_restore_declaration(&trust, base.compute_id(), last_serial, &nodes, discards_later_versions)?;
+            create_restore_declaration(&trust, base.compute_id(), last_serial, nodes, discards_later_versions)?;
         declaration.validate(&trust).map_err(|error| ApiError::InvalidRequest(error.to_string()))?;
-        replace_toml(&self.get_file("restore-request"), &declaration).map(|()| declaration)
+        Ok(declaration)
     }
 
     /// Signs the request as `party`, and returns it with the file that the other parties need.
+    ///
+    /// A started restore keeps its signature.
     pub fn sign_restore(&self, key: &RootKey, party: Party) -> Result<(RestoreDeclaration, PathBuf), ApiError> {
-        let (declaration, path) = (read_toml(&self.get_file("restore-request"))?, self.get_restore_file(party));
+        let RestoreRequest { is_started, declaration } = read_toml(&self.get_file("restore-request"))?;
+        let path = self.get_restore_file(party);
         key.get_secret(self, party)?;
-        replace_toml(&path, &key.sign_restore(declaration)?).map(|()| (declaration, path))
+        if !is_started {
+            replace_toml(&path, &key.sign_restore(declaration)?)?;
+        }
+        Ok((declaration, path))
     }
 
     /// Returns the certificate of the restore whose base satisfies `is_base`, or `None` if no party has signed one.

@@ -130,7 +130,7 @@ impl DeploymentDirectory {
     /// Signs the key request of each of `nodes`. Signs none if one is missing, invalid or revoked.
     ///
     /// A request has the minimum serial of its node, or the next, which then becomes the minimum and revokes the earlier keys.
-    /// If the statement has no room for that, the node's present key is renewed instead.
+    /// If the statement has no room for that, the node's present key is renewed instead, unless it is revoked.
     pub fn sign_delegations(
         &self,
         key: &RootKey,
@@ -160,10 +160,9 @@ impl DeploymentDirectory {
                 )));
             }
             let delegation = match self.read_delegation(node) {
-                Ok(present) if !state.has_room_for(&delegation) && !state.is_revoked(&present) => {
-                    Delegation { not_after, ..present }
-                }
-                _ => delegation,
+                _ if state.has_room_for(&delegation) => delegation,
+                Ok(present) if !state.is_revoked(&present) => Delegation { not_after, ..present },
+                _ => continue,
             };
             state.record_delegation(&delegation);
             if let Ok(previous) = self.read_delegation(node)
@@ -181,16 +180,18 @@ impl DeploymentDirectory {
         Ok(delegations)
     }
 
-    /// Returns a message if one of `delegations` renews an earlier key than the requested one.
-    pub fn describe_deferred_requests(&self, delegations: &[Delegation]) -> Option<String> {
-        let is_deferred = |delegation: &&Delegation| {
-            self.read_request(delegation.node).is_ok_and(|request| request.verifying_key != delegation.verifying_key)
-        };
-        delegations.iter().find(is_deferred).map(|Delegation { node, .. }| {
-            format!(
-                "{node}: its earlier key is renewed and stays valid, since the key statement has no room for more bytes \
-                 of revocations; replace and retire the root, and sign again"
-            )
+    /// Returns a message if `delegations` lacks the requested key of one of `nodes`.
+    pub fn describe_deferred_requests(&self, nodes: &[NodeId], delegations: &[Delegation]) -> Option<String> {
+        nodes.iter().find_map(|&node| {
+            let outcome = match delegations.iter().find(|delegation| delegation.node == node) {
+                Some(delegation) if delegation.verifying_key == self.read_request(node).ok()?.verifying_key => None,
+                Some(_) => Some("its earlier key is renewed and stays valid"),
+                None => Some("its new key is not signed"),
+            }?;
+            Some(format!(
+                "{node}: {outcome}, since the key statement has no room for more bytes of revocations; replace and \
+                 retire the root, and sign again"
+            ))
         })
     }
 

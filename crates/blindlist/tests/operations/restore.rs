@@ -76,6 +76,25 @@ fn restore_needs_all_three_signatures_and_consent_to_the_loss_of_later_versions(
 }
 
 #[test]
+fn repeated_restore_keeps_the_new_history_unless_its_serial_is_higher() {
+    let rehearsal = Rehearsal::start("");
+    let restore =
+        |options: &str| rehearsal.run_script(&format!("restore_options='{options}'\n{}", get_commands("Restore")));
+    rehearsal.run_sections(&["Back up", "Restore"]);
+    let number = publish_version(&rehearsal);
+    for options in ["", "--discard-later-versions --serial 128"] {
+        restore(options).expect_exit_code(0);
+        let export = rehearsal.run_script(&format!("blindlist export {PUBLISHER} --version {number} --urls"));
+        assert!(export.expect_exit_code(0).stdout.contains("new.example"));
+    }
+
+    rehearsal.run_script("rm publisher/g1/public/a-restore.toml").expect_exit_code(0);
+    restore("--discard-later-versions").expect_error("has versions of history 128");
+    restore("--discard-later-versions --serial 129").expect_exit_code(0);
+    assert_eq!(publish_version(&rehearsal), (129 << 40) + 1);
+}
+
+#[test]
 fn push_refuses_a_damaged_backup_and_nodes_that_have_other_versions() {
     let rehearsal = Rehearsal::start("");
     let script = format!("stop_nodes a a-store-0; blindlist publish {PUBLISHER} --update <(echo new.example)");

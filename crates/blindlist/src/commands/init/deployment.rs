@@ -99,7 +99,7 @@ pub fn sign_site(site: &DeploymentDirectory, arguments: SignArguments) -> Result
     }
     delegations.iter().try_for_each(|delegation| print_delegation("signed", delegation))?;
     print_line(format_args!("wrote {}", path.display()))?;
-    Ok(site.describe_deferred_requests(&delegations).map_or(ExitCode::SUCCESS, report_partial_failure))
+    Ok(site.describe_deferred_requests(&nodes, &delegations).map_or(ExitCode::SUCCESS, report_partial_failure))
 }
 
 pub fn push_site(site: &DeploymentDirectory, arguments: PushArguments) -> Result<ExitCode> {
@@ -138,7 +138,7 @@ pub fn push_site(site: &DeploymentDirectory, arguments: PushArguments) -> Result
     if let Some(failure) = &failure {
         ensure!(failures.len() < hosts.len(), "{failure}");
     }
-    check_seed_outcomes(&seed_outcomes)?;
+    check_seed_outcomes(&seed_outcomes, seed.is_some_and(|seed| seed.starts_restore))?;
     if awaited_files.is_empty() && plan.file.party == Party::Publisher {
         print_line(format_args!("wrote {}", site.write_client_file(read_clock().unix_seconds)?.display()))?;
     }

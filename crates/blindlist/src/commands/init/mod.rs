@@ -233,7 +233,7 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
             let delegations =
                 site.sign_delegations(&key, &plan, &nodes, validity.get_not_after(DEFAULT_DELEGATION_DAYS)?)?;
             delegations.iter().try_for_each(|delegation| print_delegation("signed", delegation))?;
-            site.describe_deferred_requests(&delegations).map_or(Ok(()), |message| Err(anyhow!(message)))
+            site.describe_deferred_requests(&nodes, &delegations).map_or(Ok(()), |message| Err(anyhow!(message)))
         }
         InitStep::Install { nodes } => select_nodes(&site, &nodes)?.1.into_iter().try_for_each(|node| {
             print_delegation("installed", &site.install_delegation(node, read_clock().unix_seconds)?)

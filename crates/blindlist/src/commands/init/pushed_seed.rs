@@ -78,7 +78,9 @@ pub fn read_seed_manifest(site: &DeploymentDirectory, path: &Path) -> Result<Man
 }
 
 /// Prints what each store and publisher did with the seed file. Fails unless they will continue from its version.
-pub fn check_seed_outcomes(outcomes: &[(NodeId, SeedOutcome)]) -> Result<()> {
+///
+/// With `starts_restore`, later versions belong to the history of that restore.
+pub fn check_seed_outcomes(outcomes: &[(NodeId, SeedOutcome)], starts_restore: bool) -> Result<()> {
     let mut failures = Vec::new();
     for (node, outcome) in outcomes {
         if outcome.is_failure() {
@@ -90,7 +92,7 @@ pub fn check_seed_outcomes(outcomes: &[(NodeId, SeedOutcome)]) -> Result<()> {
     ensure!(failures.is_empty(), "{} nodes did not take the seed file:\n{}", failures.len(), failures.join("\n"));
     let has_version = |(_, outcome): &(_, _)| matches!(outcome, SeedOutcome::Stored | SeedOutcome::Present);
     ensure!(
-        outcomes.is_empty() || outcomes.iter().any(has_version),
+        starts_restore || outcomes.is_empty() || outcomes.iter().any(has_version),
         "no node took the seed file, since all have later versions"
     );
     Ok(())

@@ -16,7 +16,7 @@ pub struct Arguments {
     /// Request it although a node has a later version, or does not answer
     #[arg(long, requires = "seed")]
     discard_later_versions: bool,
-    /// The serial that the other parties use, if it is higher [default: the next one]
+    /// The lowest serial to use [default: that of a started restore of this backup, or else the next one]
     #[arg(long, value_name = "N", requires = "seed")]
     serial: Option<u16>,
     /// Offline: sign the request with this secret root key file
@@ -28,8 +28,13 @@ pub fn declare_restore(site: &DeploymentDirectory, arguments: Arguments) -> Resu
     let plan = site.read_plan()?;
     if let Some(path) = &arguments.seed {
         let (base, min_serial) = (read_seed_manifest(site, path)?, arguments.serial.unwrap_or(0));
-        let declaration = site.request_restore(&plan, &base, min_serial, arguments.discard_later_versions)?;
-        print_line(format_args!("requested {}", describe_restore(&declaration)))?;
+        let request = site.request_restore(&plan, &base, min_serial, arguments.discard_later_versions)?;
+        let description = describe_restore(&request.declaration);
+        if request.is_started {
+            print_line(format_args!("resuming {description}; only a higher --serial abandons its versions"))?;
+        } else {
+            print_line(format_args!("requested {description}"))?;
+        }
     }
     if let Some(path) = &arguments.root_key {
         let (declaration, path) = site.sign_restore(&RootKey::read(path)?, plan.file.party)?;
