@@ -320,7 +320,7 @@ A bug file is listed under the decision that it concerns, or under the one that 
     [3106](bug-3106-returning-store-ignores-restore.md), [3107](bug-3107-revoked-node-asks-for-reload.md), [3108](bug-3108-unconfirmed-export.md),
     [3109](bug-3109-seeded-store-never-joins.md), [3110](bug-3110-full-key-statement.md), [3111](bug-3111-stalled-host-hangs-commands.md),
     [3112](bug-3112-dead-frontend-blocks-drain.md), [3113](bug-3113-directory-precedes-cell.md), [3410](bug-3410-repeated-restore.md),
-    [3411](bug-3411-full-statement-revoked-key.md), [3412](bug-3412-lost-host-blocks-drain.md)
+    [3411](bug-3411-full-statement-revoked-key.md), [3412](bug-3412-lost-host-blocks-drain.md), [3413](bug-3413-seed-of-abandoned-history.md)
 - [Which waits after a restart can end](restart-waits.md)
 
 ## Tests, code and manual

@@ -17,7 +17,7 @@ def test_scenario() -> str | None:
     run_commands("stop_nodes a --host a-1-c1" if IS_CONTROL else "stop_host a-1-c1")
     for _ in range(2):
         result = run_blocks("Drain a cell", check=False)
-        print_log(f"exit status {result.returncode}:", [line for line in result.stderr.splitlines() if "a-1-c1" in line])
+        print_log(f"exit status {result.returncode}")
     cells = {party: tomllib.loads(Path(f"{party}/g1/site.toml").read_text())["cells"] for party in "ab"}
     return None if cells == {"a": [0], "b": [0]} else f"the sites have the cells {cells}"
 

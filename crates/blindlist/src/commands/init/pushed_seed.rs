@@ -32,6 +32,9 @@ impl SeedArguments {
     ///
     /// A publisher that starts from a backup would give the numbers of the lost versions to other lists, and one that
     /// only needs a copy gets it from the stores. So it takes a backup only in a restore.
+    ///
+    /// A store that starts in an abandoned history may never leave it. So outside a restore, a file that precedes the
+    /// site's last signed restore is left out.
     pub fn read_seed(&self, site: &DeploymentDirectory, plan: &SitePlan) -> Result<Option<PushedSeed<'_>>> {
         let Some(path) = &self.seed else { return Ok(None) };
         let manifest = read_seed_manifest(site, path)?;
@@ -53,6 +56,14 @@ impl SeedArguments {
                 manifest.parent.number == 0 && read_certificate()?.is_none(),
                 "{name} is a backup, which a publisher takes only with --restore; see `init restore`"
             );
+        } else if let Ok(Some(certificate)) =
+            site.read_history_certificate(|declaration| u32::from(declaration.serial) > manifest.get_history_serial())
+        {
+            print_progress(format_args!(
+                "{name} is not used, since it precedes the signed restore with serial {}; the nodes refill from their peers",
+                certificate.declaration.serial
+            ));
+            return Ok(None);
         }
         Ok(Some(PushedSeed {
             path,
