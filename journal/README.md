@@ -120,7 +120,8 @@ A bug file is listed under the decision that it concerns, or under the one that 
     [3209](bug-3209-frame-route-is-not-checked.md), [3210](bug-3210-saved-link-has-no-warning.md), [3211](bug-3211-warning-outlasts-delisting.md),
     [3212](bug-3212-badge-is-not-on-toolbar.md), [3213](bug-3213-installation-changes-policy-owner.md), [3214](bug-3214-warning-buttons-have-no-effect.md),
     [3215](bug-3215-readable-tls-key-is-accepted.md), [3216](bug-3216-resumed-download-is-not-held.md), [3217](bug-3217-restart-releases-requests.md),
-    [3218](bug-3218-floods-and-slow-browsers.md)
+    [3218](bug-3218-floods-and-slow-browsers.md), [3400](bug-3400-fallback-sends-strict-cookies.md), [3401](bug-3401-held-redirect-causes-http-fallback.md),
+    [3402](bug-3402-held-link-is-sent-twice.md)
 
 ## The agent and the extension
 

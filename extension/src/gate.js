@@ -4,7 +4,7 @@ import { cancelChecks, checkUrl } from "./agent.js";
 import { UNKNOWN_SOURCE_PREFIX, getCaller, hostsLoaded, isNavigation } from "./callers.js";
 import { hasException, isBlocked, policyLoaded } from "./policy.js";
 import { RecentMap } from "./recent-map.js";
-import { getRequestedUrl, measureHold, releaseAttempt, startAttempt, takeFallbackCaller } from "./upgrades.js";
+import { findUpgradeUrl, getRequestedUrl, isProbe, measureHold } from "./upgrades.js";
 import { Warning, canShowWarning, findTab } from "./warnings.js";
 
 const urls = ["http://*/*", "https://*/*", "ws://*/*", "wss://*/*"];
@@ -28,7 +28,6 @@ const sourceTabIds = new RecentMap(256);
 /** @param {RequestDetails} request @param {Caller} caller @param {Verdict} [verdict] Absent after "Proceed". */
 function releaseRequest(request, caller, verdict) {
   const { requestId, type, tabId, url } = request;
-  releaseAttempt(request);
   if (DOCUMENT_TYPES.includes(type)) releasedRequests.set(requestId, url);
   const isAccepted = hasException(tabId, url);
   if (caller.isNavigation || isAccepted || verdict?.filter_matches)
@@ -40,10 +39,13 @@ function releaseRequest(request, caller, verdict) {
 async function decideRequest(request, canRedirect) {
   await stateLoaded;
   const { requestId, tabId, url, method } = request;
-  const caller = (isNavigation(request) && takeFallbackCaller(request)) || getCaller(request, isNavigation(request));
-  const redirectUrl = caller.isNavigation && canRedirect && startAttempt(request, caller);
-  if (redirectUrl) return { redirectUrl };
-  if (hasException(tabId, url)) return releaseRequest(request, caller);
+  if (isProbe(request)) return {};
+  const caller = getCaller(request, isNavigation(request));
+  const upgradeOrRelease = async (/** @type {Verdict | undefined} */ verdict = undefined) => {
+    const redirectUrl = caller.isNavigation && canRedirect && (await findUpgradeUrl(request));
+    return redirectUrl ? { redirectUrl } : releaseRequest(request, caller, verdict);
+  };
+  if (hasException(tabId, url)) return upgradeOrRelease();
   if (!caller.isNavigation) {
     const verdict = await checkUrl(url, caller, undefined, tabId);
     return isBlocked(verdict, tabId, url, false) ? { cancel: true } : releaseRequest(request, caller, verdict);
@@ -60,7 +62,7 @@ async function decideRequest(request, canRedirect) {
   heldNavigations.delete(requestId);
   if (!isBlocked(verdict, tabId, url, true)) {
     warning.closeSeparateTab();
-    return releaseRequest(request, caller, verdict);
+    return upgradeOrRelease(verdict);
   }
   // Only the original URL can fall back to HTTP after "Proceed".
   warning.state.url = getRequestedUrl(request);

@@ -49,7 +49,8 @@ export class Site {
 
   #recordRequest({ method, headers, url, socket }, body = "") {
     const fullUrl = `${socket.encrypted ? "https" : "http"}://${headers.host}${url}`;
-    if (url !== "/favicon.ico") this.requests.push({ method, url: fullUrl, body, referrer: headers.referer });
+    const { referer: referrer, cookie } = headers;
+    if (url !== "/favicon.ico") this.requests.push({ method, url: fullUrl, body, referrer, ...(cookie && { cookie }) });
   }
 
   async #handleRequest(request, response) {

@@ -46,6 +46,21 @@ async function followLink(url) {
   return tabId;
 }
 
+const waitForUpgradeTimeout = (host) =>
+  waitUntil("the upgrade has timed out", () => proxy.checks.filter(({ url }) => url.includes(host)).length > 1);
+
+/** Follows an http:// link to `host`, which redirects to a false match. Returns the URLs of the GETs to `host`. */
+async function followHeldRedirect(host) {
+  const targetHost = createFalseMatchHost();
+  site.redirects.set(`${host}/`, `https://${targetHost}/`);
+  proxy.pauseLookups();
+  const tabId = await followLink(`http://${host}/`);
+  await waitForUpgradeTimeout(targetHost);
+  proxy.resumeLookups();
+  await waitForPage(tabId, `https://${targetHost}/`);
+  return site.findRequests(host).flatMap(({ method, url }) => (method === "GET" ? [url] : []));
+}
+
 describe("warnings", () => {
   setUpSuite(PREFILTER_OPTIONS);
 
@@ -220,6 +235,8 @@ describe("warnings", () => {
     ["https", ""],
     ["http", "http-only."],
   ]) {
+    const isProbeReceived = scheme === "https";
+
     it(
       `opens an http:// link by ${scheme} after a long hold`,
       { skip: IS_FIREFOX && "its upgrade does not time out" },
@@ -227,20 +244,53 @@ describe("warnings", () => {
         const host = createFalseMatchHost(prefix, "example.com");
         proxy.pauseLookups();
         const tabId = await followLink(`http://${host}/`);
-        await waitUntil(
-          "the upgrade has timed out",
-          () => proxy.checks.filter(({ url }) => url.includes(host)).length > 1,
-        );
+        await waitForUpgradeTimeout(host);
         proxy.resumeLookups();
         await waitForPage(tabId, `${scheme}://${host}/`);
         await clickLink(tabId, `http://${host}/later`);
         await waitForPage(tabId, `${scheme}://${host}/later`);
         assert.deepEqual(
-          site.findRequests(host).map(({ url }) => url),
-          [`${scheme}://${host}/`, `${scheme}://${host}/later`],
+          site.findRequests(host).map(({ method, url }) => `${method} ${url}`),
+          [
+            ...(isProbeReceived ? [`OPTIONS https://${host}/`] : []),
+            `GET ${scheme}://${host}/`,
+            `GET ${scheme}://${host}/later`,
+          ],
         );
       },
     );
+
+    it(
+      `prevents bug 3400: a link that opens by ${scheme} after a long hold remains cross-site`,
+      { skip: IS_FIREFOX && "its upgrade does not time out" },
+      async () => {
+        const host = createFalseMatchHost(prefix, "example.com");
+        const tabId = await openPage("https://site.test/");
+        for (const sameSite of ["Strict", "Lax"]) {
+          const cookie = { name: sameSite, value: "1", url: `http://${host}/`, sameSite };
+          await browser.sendToTarget(tabId, "Network.setCookie", cookie);
+        }
+        proxy.pauseLookups();
+        await clickLink(tabId, `http://${host}/transfer`, "referrerpolicy=origin");
+        await waitForUpgradeTimeout(host);
+        proxy.resumeLookups();
+        await waitForPage(tabId, `${scheme}://${host}/transfer`);
+        assert.deepEqual(
+          site.findRequests(host).map(({ method, cookie, referrer }) => [method, cookie, referrer]),
+          [...(isProbeReceived ? [["OPTIONS", undefined, undefined]] : []), ["GET", "Lax=1", "https://site.test/"]],
+        );
+      },
+    );
+  }
+
+  if (!IS_FIREFOX) {
+    it("prevents bug 3401: keeps HTTPS for a link whose redirect has a long hold", async () => {
+      assert.deepEqual(new Set(await followHeldRedirect("shop.example.com")), new Set(["https://shop.example.com/"]));
+    });
+
+    itFails("bug 3402: sends a link once although its redirect has a long hold", async () => {
+      assert.equal((await followHeldRedirect("once.example.com")).length, 1);
+    });
   }
 
   for (const [name, script] of Object.entries({
