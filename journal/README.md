@@ -356,6 +356,7 @@ A bug file is listed under the decision that it concerns, or under the one that 
 - [Where the time goes](time-breakdown.md)
 - [The planned topology](planned-topology.md)
 - [The gains of release 0.3.0](gains-0.3.0.md)
+- [Large updates, refills and a resize at full size](full-size-runs.md)
 
 ## Independent checks
 

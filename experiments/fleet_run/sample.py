@@ -39,7 +39,8 @@ def read_process_counters(process: dict[str, Any]) -> dict[str, float]:
         thread = "link" if path.parent.name == str(status["pid"]) else "scan" if name.startswith("scan") else "other"
         counters[f"cpu_{role}_{thread}"] += sum(map(int, fields.split()[11:13])) / TICKS_PER_SECOND
     memory = Path(f"/proc/{status['pid']}/status").read_text()
-    counters[f"gauge_{role}_megabytes"] = int(re.findall(r"VmRSS:\s+(\d+)", memory)[0]) * 1024 // 10**6
+    for name, field in [("megabytes", "VmRSS"), ("peak_megabytes", "VmHWM")]:
+        counters[f"gauge_{role}_{name}"] = int(re.findall(rf"{field}:\s+(\d+)", memory)[0]) * 1024 // 10**6
     counters["gauge_ready"] = int(status["is_ready"])
     counters[f"gauge_{role}_version"] = status["version"] or 0
     counters.update({name: status["traffic"][name] for name in ["socket_drops", "send_errors"]})

@@ -19,6 +19,9 @@ pub struct RunOptions {
     /// Directory or URL of that deployment's static prefilter files
     #[arg(long, value_name = "LOCATION", requires = "client_config")]
     pub filter_source: Option<String>,
+    /// Spread the sessions' downloads of a newer prefilter evenly over this time, so that they do not change version together
+    #[arg(long, default_value_t = 0)]
+    pub max_download_ms: u32,
     /// Time 0 as a Unix time, for a run on several machines [default: once the clients are ready]
     #[arg(long)]
     pub start_unix_ms: Option<u64>,

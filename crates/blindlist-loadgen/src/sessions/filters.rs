@@ -3,42 +3,61 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
+use std::time::Duration;
 
 use blindlist_client::{Checker, FilterLoader, SystemFetcher, VerifiedFilterFile};
 use blindlist_protocol::MAX_LIVE_VERSIONS;
-use blindlist_runtime::{OsRandom, read_clock};
+use blindlist_runtime::{OsRandom, Time, read_clock};
 
 use super::{SessionHandles, get_poll_interval};
 use crate::clock::sleep_for;
+
+/// Consecutive sessions get different download times, and every range of this many has them all.
+const DOWNLOAD_TIME_COUNT: usize = 101;
+
+/// What the installer knows of one session.
+#[derive(Clone, Default)]
+struct SessionState {
+    had_filter: bool,
+    /// When the simulated download of a newer prefilter ends.
+    download_end_time: Option<Time>,
+}
 
 /// Downloads and verifies each version once for all sessions.
 pub(super) struct FilterInstaller {
     loader: FilterLoader,
     handles: SessionHandles,
+    max_download_time: Duration,
     /// The newest prefilters, by version number.
     filters: BTreeMap<u64, VerifiedFilterFile>,
 }
 
 impl FilterInstaller {
-    pub fn new(source: &str, handles: SessionHandles) -> Self {
+    pub fn new(source: &str, handles: SessionHandles, max_download_time: Duration) -> Self {
         let loader = FilterLoader::new(vec![source.into()], Arc::new(SystemFetcher::default()), Box::new(OsRandom));
-        Self { loader, handles, filters: BTreeMap::new() }
+        Self { loader, handles, max_download_time, filters: BTreeMap::new() }
     }
 
     pub fn run(mut self, stop: &AtomicBool) {
         let handles = self.handles.clone();
-        let mut had_filter = vec![false; handles.len()];
+        let mut states = vec![SessionState::default(); handles.len()];
         while sleep_for(get_poll_interval(handles.len()), stop) {
             let (now, mut has_fetched) = (read_clock(), false);
-            for (handle, had_filter) in handles.iter().zip(&mut had_filter) {
+            for (index, (handle, state)) in handles.iter().zip(&mut states).enumerate() {
                 let Some(handle) = handle.get() else { continue };
                 let (checker, status) = (&handle.checker, handle.get_status(now));
-                *had_filter |= status.filter_version.is_some();
+                state.had_filter |= status.filter_version.is_some();
                 if !status.needs_filter_file {
+                    state.download_end_time = None;
+                    continue;
+                }
+                let share = (index % DOWNLOAD_TIME_COUNT) as f64 / DOWNLOAD_TIME_COUNT as f64;
+                let end_time = *state.download_end_time.get_or_insert(now.time + self.max_download_time.mul_f64(share));
+                if status.filter_version.is_some() && now.time < end_time {
                     continue;
                 }
                 // A session discards its prefilter after a restore from a backup, which reuses version numbers.
-                if *had_filter && status.filter_version.is_none() && !has_fetched {
+                if state.had_filter && status.filter_version.is_none() && !has_fetched {
                     self.filters.clear();
                 }
                 let is_missing = self.filters.keys().last().is_none_or(|&newest| Some(newest) < status.served_version);

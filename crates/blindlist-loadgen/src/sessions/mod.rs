@@ -92,7 +92,8 @@ impl SessionPool {
             pool.start_link_thread(&verified_config, address, &client_options, options, thread_index)?;
         }
         if let Some(source) = filter_source {
-            let installer = FilterInstaller::new(&source, Arc::clone(&pool.handles));
+            let max_download_time = Duration::from_millis(options.max_download_ms.into());
+            let installer = FilterInstaller::new(&source, Arc::clone(&pool.handles), max_download_time);
             let control = Arc::clone(&pool.control);
             pool.spawn_thread("filters".into(), move || {
                 installer.run(&control.stop);
