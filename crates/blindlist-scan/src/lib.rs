@@ -34,7 +34,7 @@ pub use decoder::{DecodeError, Decoded, Decoder};
 pub use encode::{encode_slice, encode_slice_patch, patch_encoded_slice};
 pub use format::{PatchLevel, SliceError, parse_patches};
 pub use kernel::CHUNK_KEY_COUNT;
-pub use overlay::Overlay;
+pub use overlay::{Overlay, encode_overlay_patch};
 pub use scanner::{KeyRun, Scanner};
 pub use slice::Slice;
 

@@ -1,7 +1,10 @@
 //! The difference between two versions of a slice, as small dense matrices of the changed rows and nodes.
 
+mod read;
+
 use std::ops::Range;
 
+pub use self::read::encode_overlay_patch;
 use crate::format::{PatchLevel, parse_patches};
 use crate::layout::{GROUP_ROW_COUNT, Layout, STRIPE_WIDTH, Segment, TOP_LEVEL, Word};
 use crate::packing::{WordFormat, is_zero};

@@ -220,8 +220,46 @@ fn draw_subset(random: &mut ChaCha8Rng, candidates: u64, count: usize) -> u64 {
     subset
 }
 
+/// Reads random ranges of every level, and the whole patch, back from the overlays of patches with `periods`.
+fn check_overlay_reads(seed: u64, spec: SliceSpec, periods: &[u32]) {
+    let mut random = ChaCha8Rng::seed_from_u64(seed);
+    let encoded = draw_slice(&mut random, &spec);
+    let patches = Vec::from_iter(periods.iter().map(|&period| draw_patch(&mut random, &spec, period)));
+    for backend in Backend::list_supported() {
+        let slice = Slice::load(backend, spec, &encoded).unwrap();
+        let patched = slice.with_patches(&Vec::from_iter(patches.iter().map(Vec::as_slice))).unwrap();
+        let overlays = Vec::from_iter(patches.iter().map(|patch| Overlay::new(backend, spec, &[patch]).unwrap()));
+        for level in spec.levels() {
+            let indices = spec.get_index_range(level);
+            let bounds = [(); 2].map(|()| indices.start + random.next_u32() as usize % indices.len());
+            let (first_index, count) = (bounds[0].min(bounds[1]), bounds[0].abs_diff(bounds[1]) + 1);
+            let [mut actual, expected] = [&slice, &patched].map(|slice| {
+                let mut values = vec![0; count * spec.coding().get_width(level)];
+                slice.read_values(level, first_index, &mut values);
+                values
+            });
+            overlays.iter().for_each(|overlay| _ = overlay.xor_values(level, first_index, &mut actual));
+            assert!(actual == expected, "backend={backend} level={level} first_index={first_index} count={count}");
+        }
+        let mut patch = vec![1];
+        blindlist_scan::encode_overlay_patch(&spec, &Vec::from_iter(&overlays), &mut patch);
+        assert!(slice.with_patch(&patch).unwrap().encode() == patched.encode(), "backend={backend}");
+    }
+}
+
 proptest! {
     #![proptest_config(create_config(40))]
+
+    #[test]
+    fn overlays_yield_the_differences_of_their_patches(
+        seed: u64,
+        spec in choose_spec(11),
+        stripe_count in prop::sample::select(vec![1, 4]),
+        (_, periods) in choose_run(),
+    ) {
+        let coding = spec.coding().with_stripe(blindlist_table::Stripe::new(stripe_count, 1));
+        check_overlay_reads(seed, coding.get_slice_spec(spec.worker_index()), &periods);
+    }
 
     #[test]
     fn every_backend_matches_the_reference(

@@ -1,0 +1,107 @@
+//! Reads the differences back from overlays, so that their patches need not stay in memory.
+
+use std::ops::Range;
+
+use blindlist_table::LEAF_ROWS;
+
+use super::{Band, Overlay};
+use crate::format::{PATCH_MAGIC, encode_header};
+use crate::layout::{GROUP_ROW_COUNT, Layout, STRIPE_WIDTH, Segment, TOP_LEVEL};
+use crate::packing::{WordFormat, is_zero};
+use crate::{SliceSpec, xor_into};
+
+impl Overlay {
+    /// XORs the differences of consecutive rows (`level` 0) or Merkle nodes into `values`, and returns `false` if it has
+    /// left them unchanged. The arguments are those of [`Slice::read_values`](crate::Slice::read_values).
+    pub fn xor_values(&self, level: u32, first_index: usize, mut values: &mut [u8]) -> bool {
+        let (coding, format) = (self.spec.coding(), self.backend.word_format());
+        let (layout, width, first_column) =
+            (Layout::new(&coding), coding.get_width(level), coding.get_answer_offset(level));
+        let (segment, mut is_changed) = (layout.segments[level.min(TOP_LEVEL) as usize], false);
+        for indices in split_leaves(level, first_index..first_index + values.len() / width) {
+            let values = values.split_off_mut(..indices.len() * width).expect("indices cover the values");
+            let leaf = self.spec.leaves().start.max((indices.start << level) / LEAF_ROWS);
+            let first_row = indices.start % (LEAF_ROWS >> level).max(1);
+            if self.has_dense_nodes() && (1..TOP_LEVEL).contains(&level) {
+                let segment = Segment { word_offset: segment.word_offset - layout.inner_node_words().start, ..segment };
+                let mut rows = vec![0; segment.encoded_size()];
+                segment.unpack_rows(format, self.get_nodes(leaf), &mut rows);
+                xor_into(values, &rows[first_row * width..]);
+                is_changed = true;
+            }
+            for band in self.bands.iter().filter(|band| band.level == segment.level) {
+                is_changed |= band.xor_rows(format, leaf, first_row, first_column..first_column + width, values);
+            }
+        }
+        is_changed
+    }
+}
+
+impl Band {
+    /// XORs the answer `columns` of the rows of `leaf` from `first_row` on into `values`. Returns whether it has any.
+    fn xor_rows(
+        &self,
+        format: WordFormat,
+        leaf: usize,
+        first_row: usize,
+        columns: Range<usize>,
+        values: &mut [u8],
+    ) -> bool {
+        let own_columns = columns.start.saturating_sub(self.answer_offset)
+            ..columns.end.saturating_sub(self.answer_offset).min(self.stored_width());
+        if own_columns.is_empty() {
+            return false;
+        }
+        let value_offset = self.answer_offset + own_columns.start - columns.start;
+        let rows = first_row..first_row + values.len() / columns.len();
+        let mut group = Vec::new();
+        for (group_rows, words) in self.get_rows(leaf).iter().zip(self.get_words(leaf).chunks(self.stored_width())) {
+            let group_rows = group_rows.map(usize::from);
+            if !group_rows.iter().any(|row| rows.contains(row)) {
+                continue;
+            }
+            group.resize(GROUP_ROW_COUNT * self.stored_width(), 0);
+            for column in (own_columns.start / STRIPE_WIDTH * STRIPE_WIDTH..own_columns.end).step_by(STRIPE_WIDTH) {
+                format.unpack_stripe(&words[column..][..STRIPE_WIDTH], column, &mut group);
+            }
+            for (row, difference) in group_rows.iter().zip(group.chunks(self.stored_width())) {
+                if rows.contains(row) {
+                    let value = &mut values[(row - first_row) * columns.len() + value_offset..];
+                    xor_into(value, &difference[own_columns.clone()]);
+                }
+            }
+        }
+        !group.is_empty()
+    }
+}
+
+/// Cuts `indices` at `level` into the parts that one leaf holds.
+fn split_leaves(level: u32, indices: Range<usize>) -> impl Iterator<Item = Range<usize>> {
+    let length = (LEAF_ROWS >> level).max(1);
+    (indices.start / length..indices.end.div_ceil(length))
+        .map(move |part| indices.start.max(part * length)..indices.end.min((part + 1) * length))
+}
+
+/// Overwrites `patch` with the XOR of `overlays`, in the format of [`encode_slice_patch`](crate::encode_slice_patch).
+pub fn encode_overlay_patch(spec: &SliceSpec, overlays: &[&Overlay], patch: &mut Vec<u8>) {
+    patch.clear();
+    patch.extend(encode_header(PATCH_MAGIC, spec));
+    let mut values = vec![0; LEAF_ROWS * spec.coding().get_width(0)];
+    for level in spec.levels() {
+        let (width, level_offset, mut indices) = (spec.coding().get_width(level), patch.len(), Vec::new());
+        for leaf_indices in split_leaves(level, spec.get_index_range(level)) {
+            let (values, mut is_changed) = (&mut values[..leaf_indices.len() * width], false);
+            overlays.iter().for_each(|overlay| is_changed |= overlay.xor_values(level, leaf_indices.start, values));
+            if !is_changed {
+                continue;
+            }
+            for (index, value) in leaf_indices.zip(values.chunks_mut(width)).filter(|(_, value)| !is_zero(value)) {
+                indices.push(index as u32);
+                patch.extend_from_slice(value);
+                value.fill(0);
+            }
+        }
+        let integers = [indices.len() as u32].into_iter().chain(indices);
+        patch.splice(level_offset..level_offset, Vec::from_iter(integers.flat_map(u32::to_le_bytes)));
+    }
+}
