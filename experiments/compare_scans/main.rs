@@ -96,7 +96,7 @@ macro_rules! list_versions {
             let runs = keys.chunks(keys.len() / key_count * run_length).zip(answers.chunks_mut(run_length * answer_size));
             let mut runs = Vec::from_iter(runs.enumerate().map(|(index, (keys, answers))| {
                 let answers = answers.chunks_mut(answer_size).collect();
-                KeyRun { slice: &slice, prg: &prg, overlay: overlays.get(index), keys, answers }
+                KeyRun { slice: &slice, prg: &prg, overlays: Vec::from_iter(overlays.get(index)), keys, answers }
             }));
             let seconds = measure_seconds(|| scanner.scan_runs(&mut runs));
             (answers, seconds)

@@ -1,108 +1,147 @@
-//! Times versions of the scan on one thread and one slice of a stripe of 16M records, with the keys divided among list
-//! versions, and compares their answers. `PROGRAM=version_mix build.sh` builds it.
+//! Times versions of the scan on slices of the stripes of 16M records, with the keys divided among list versions, and
+//! compares their answers. `PROGRAM=version_mix build.sh` builds it.
 //!
-//! compare KEYS ROUNDS
-
-use std::time::Instant;
+//! compare THREADS ROUNDS MIX...
+//!
+//! A mix such as `900+600L+36s` has the keys of each version in a stripe. `s` is an overlay of 750 changes, and `L` one of
+//! 300,000. As in a worker of eight threads, each thread has 512 leaves. `STRIPE_COUNT=1` scans whole records.
 
 use blindlist_dpf::{Prg, get_key_size};
 use blindlist_table::{Geometry, Stripe, TableDiff};
 use rand_chacha::ChaCha8Rng;
 use rand_chacha::rand_core::{Rng, SeedableRng};
 
-/// For each list version, its share of the keys in thousandths, and whether it has an overlay.
-const MIXES: [&[(usize, bool)]; 8] = [
-    &[(1000, false)],
-    &[(1000, true)],
-    &[(993, false), (7, false)],
-    &[(993, false), (7, true)],
-    &[(993, true), (7, false)],
-    &[(600, false), (400, false)],
-    &[(600, false), (400, true)],
-    &[(600, false), (393, true), (7, true)],
-];
+const MAX_VERSION_COUNT: usize = 5;
+/// The letter of each size of overlay, and its changed rows in 100 leaves.
+const OVERLAY_SIZES: [(char, usize); 2] = [('s', 42), ('L', 14_600)];
 
-/// Takes the keys, and for each run its key count and whether it has an overlay. Returns the answers and the seconds.
-type Scan = Box<dyn Fn(&[u8], &[(usize, bool)]) -> (Vec<u8>, f64)>;
+/// For each list version, its key count and its index in [`OVERLAY_SIZES`].
+type Mix = Vec<(usize, Option<usize>)>;
+/// Takes the keys. Returns the answers and the CPU seconds.
+type Scan = Box<dyn Fn(&[u8], &Mix) -> (Vec<u8>, f64)>;
 
-/// Returns the body of a patch with the size of 750 additions: one record in 0.42 rows per leaf.
-fn create_patch(stripe: Stripe, leaf_count: usize, level_count: usize, random: &mut ChaCha8Rng) -> Vec<u8> {
-    let mut indices = Vec::from_iter((0..leaf_count * 42 / 100).map(|_| random.next_u32() % (1024 * leaf_count as u32)));
-    indices.sort_unstable();
+unsafe extern "C" {
+    /// The CPU time of the process in microseconds.
+    safe fn clock() -> i64;
+}
+
+/// Returns the body of a patch that changes one record in each of `row_count` rows.
+fn create_patch(geometry: Geometry, stripe: Stripe, leaf_count: usize, row_count: usize, seed: u64) -> Vec<u8> {
+    let mut random = ChaCha8Rng::seed_from_u64(seed);
+    let rows = Vec::from_iter((0..row_count).map(|_| random.next_u32() % (1024 * leaf_count as u32)));
     let mut patch = Vec::new();
-    for level in 0..level_count {
+    for level in 0..=geometry.depth() {
+        let mut indices = Vec::from_iter(rows.iter().map(|&row| geometry.get_ancestor_index(row, level)));
+        indices.sort_unstable();
         indices.dedup();
         patch.extend([indices.len() as u32].iter().chain(&indices).flat_map(|value| value.to_le_bytes()));
-        for index in &mut indices {
+        for _ in indices {
             let mut value = vec![0; if level == 0 { stripe.row_size() } else { 32 }];
             let start = random.next_u32() as usize % 4 * stripe.cell_size() * usize::from(level == 0);
             random.fill_bytes(value[start..].chunks_mut(stripe.cell_size()).next().unwrap());
             patch.extend(value);
-            *index /= 2;
         }
     }
     patch
 }
 
 macro_rules! list_versions {
-    ($($name:ident)*) => {[$((stringify!($name), (|geometry| {
+    ($($name:ident)*) => {[$((stringify!($name), (|geometry, thread_count, mixes| {
         use $name::*;
         let backend = std::env::var("BACKEND").map_or(Backend::detect(), |name| name.parse().unwrap());
-        let (stripe, mut random) = (Stripe::new(4, 0), ChaCha8Rng::seed_from_u64(1));
-        let spec = Coding::new(geometry, 1, 0, 2).unwrap().with_stripe(stripe).get_slice_spec(0);
+        let stripe = Stripe::new(std::env::var("STRIPE_COUNT").map_or(4, |count| count.parse().unwrap()), 0);
+        let spec = Coding::new(geometry, 1, 0, 4 / thread_count.min(2)).unwrap().with_stripe(stripe).get_slice_spec(0);
         let empty_diff = TableDiff { stripes: vec![Default::default(); 4], ..Default::default() };
         let header = &encode_slice_patch(&empty_diff, &spec)[..20];
         let mut encoded = [b"BLSL", &header[4..]].concat();
         encoded.resize(spec.encoded_size(), 0);
-        random.fill_bytes(&mut encoded[header.len()..]);
-        let slice = Slice::load(backend, spec, &encoded).unwrap();
-        let versions = [1, 2, 3].map(|index| {
-            let body = create_patch(stripe, spec.leaves().len(), spec.levels().count(), &mut random);
-            (Prg::derive(&[index; 32]), Overlay::new(backend, spec, &[&[header, &body].concat()]).unwrap())
-        });
-        let (key_size, answer_size) = (get_key_size(geometry.row_count()), spec.coding().slice_answer_size());
-        Box::new(move |mut keys, runs| {
-            let mut answers = vec![1; keys.len() / key_size * answer_size];
-            let mut parts = answers.chunks_mut(answer_size);
-            let mut runs = Vec::from_iter(runs.iter().zip(&versions).map(|(&(count, has_overlay), (prg, overlay))| {
-                let (keys, answers) = (keys.split_off(..count * key_size).unwrap(), parts.by_ref().take(count).collect());
-                KeyRun { slice: &slice, prg, overlay: has_overlay.then_some(overlay), keys, answers }
+        ChaCha8Rng::seed_from_u64(1).fill_bytes(&mut encoded[header.len()..]);
+        let create_overlay = |version: usize, size: usize| {
+            let leaf_count = spec.leaves().len();
+            let body = create_patch(geometry, stripe, leaf_count, leaf_count * OVERLAY_SIZES[size].1 / 100, version as u64);
+            Overlay::new(backend, spec, &[&[header, &body].concat()]).unwrap()
+        };
+        let slices = Vec::from_iter((0..thread_count.div_ceil(2)).map(|_| {
+            let overlays: [[_; 2]; MAX_VERSION_COUNT] = std::array::from_fn(|version| std::array::from_fn(|size| {
+                let is_used = mixes.iter().any(|mix| mix.get(version).is_some_and(|run| run.1 == Some(size)));
+                is_used.then(|| create_overlay(version, size))
             }));
-            let start = Instant::now();
-            Scanner::new(1, || {}).scan_runs(&mut runs);
-            let seconds = start.elapsed().as_secs_f64();
+            (Slice::load(backend, spec, &encoded).unwrap(), overlays)
+        }));
+        let prgs: [_; MAX_VERSION_COUNT] = std::array::from_fn(|version| Prg::derive(&[version as u8; 32]));
+        let (key_size, answer_size) = (get_key_size(geometry.row_count()), spec.coding().slice_answer_size());
+        let scanner = Scanner::new(thread_count, || {});
+        Box::new(move |keys, mix| {
+            let mut answers = vec![1; slices.len() * keys.len() / key_size * answer_size];
+            let (mut parts, mut runs) = (answers.chunks_mut(answer_size), Vec::new());
+            for (slice, overlays) in &slices {
+                let mut keys = keys;
+                for (version, &(count, size)) in mix.iter().enumerate() {
+                    let (keys, answers) = (keys.split_off(..count * key_size).unwrap(), parts.by_ref().take(count).collect());
+                    let overlays = Vec::from_iter(size.and_then(|size| overlays[version][size].as_ref()));
+                    runs.push(KeyRun { slice, prg: &prgs[version], overlays, keys, answers });
+                }
+            }
+            let start = clock();
+            scanner.scan_runs(&mut runs);
+            let seconds = (clock() - start) as f64 / 1e6;
             (answers, seconds)
         })
-    }) as fn(Geometry) -> Scan)),*]};
+    }) as fn(Geometry, usize, &[Mix]) -> Scan)),*]};
+}
+
+fn parse_mix(text: &str) -> Mix {
+    let parse_run = |run: &str| {
+        let size = OVERLAY_SIZES.iter().position(|&(letter, _)| run.ends_with(letter));
+        (run.trim_end_matches(char::is_alphabetic).parse().unwrap(), size)
+    };
+    text.split('+').map(parse_run).collect()
+}
+
+fn get_interquartile_mean(values: impl Iterator<Item = f64>) -> f64 {
+    let mut values: Vec<f64> = values.collect();
+    values.sort_by(f64::total_cmp);
+    let middle = &values[values.len() / 4..values.len() - values.len() / 4];
+    middle.iter().sum::<f64>() / middle.len() as f64
 }
 
 fn main() {
-    let arguments: Vec<usize> = std::env::args().skip(1).map(|argument| argument.parse().unwrap()).collect();
-    let [mean_key_count, round_count] = arguments[..] else { panic!("usage: compare KEYS ROUNDS") };
-    let geometry = Geometry::new(16_000_000).unwrap();
+    let arguments = Vec::from_iter(std::env::args().skip(1));
+    let [thread_count, round_count, names @ ..] = &arguments[..] else { panic!("usage: compare THREADS ROUNDS MIX...") };
+    let (thread_count, round_count): (usize, usize) = (thread_count.parse().unwrap(), round_count.parse().unwrap());
+    let (geometry, mixes) = (Geometry::new(16_000_000).unwrap(), Vec::from_iter(names.iter().map(|name| parse_mix(name))));
     let versions = include!(concat!(env!("CARGO_MANIFEST_DIR"), "/versions.rs"));
-    let (scans, mut random) = (versions.map(|(_, create_scan)| create_scan(geometry)), ChaCha8Rng::seed_from_u64(2));
-    let (mut totals, mut total_key_count) = (MIXES.map(|_| versions.map(|_| 0.0)), 0);
-    for round in 0..round_count {
-        // The counts cover every position within a pair of key vectors evenly.
-        let key_count = mean_key_count - 64 + round * 128 / round_count;
-        let mut keys = vec![0; key_count * get_key_size(geometry.row_count())];
-        random.fill_bytes(&mut keys);
-        total_key_count += key_count;
-        let mut order = Vec::from_iter((0..MIXES.len()).flat_map(|mix| (0..scans.len()).map(move |scan| (mix, scan))));
-        order.sort_by_cached_key(|_| random.next_u32());
-        let mut expected_answers = MIXES.map(|_| None);
-        for (mix, scan) in order {
-            let mut runs = Vec::from_iter(MIXES[mix].iter().map(|&(share, flag)| ((key_count * share).div_ceil(1000), flag)));
-            runs[0].0 = key_count - runs[1..].iter().map(|run| run.0).sum::<usize>();
-            let (answers, seconds) = scans[scan](&keys, &runs);
-            assert!(*expected_answers[mix].get_or_insert_with(|| answers.clone()) == answers, "the answers differ");
-            totals[mix][scan] += seconds;
+    let scans = versions.map(|(_, create_scan)| create_scan(geometry, thread_count, &mixes));
+    let (mut random, mut rounds) = (ChaCha8Rng::seed_from_u64(2), Vec::new());
+    for _ in 0..=round_count {
+        let mut times = vec![vec![0.0; scans.len()]; mixes.len()];
+        let mut mix_order = Vec::from_iter(0..mixes.len());
+        mix_order.sort_by_cached_key(|_| random.next_u32());
+        for mix in mix_order {
+            let key_count: usize = mixes[mix].iter().map(|run| run.0).sum();
+            let (mut keys, mut expected) = (vec![0; key_count * get_key_size(geometry.row_count())], None);
+            random.fill_bytes(&mut keys);
+            let mut order = Vec::from_iter(0..scans.len());
+            order.sort_by_cached_key(|_| random.next_u32());
+            for scan in order {
+                let (answers, seconds) = scans[scan](&keys, &mixes[mix]);
+                assert!(*expected.get_or_insert_with(|| answers.clone()) == answers, "the answers differ");
+                times[mix][scan] = 1e9 * seconds / (512 * thread_count * key_count) as f64;
+            }
         }
+        rounds.push(times);
     }
-    let microseconds = 1e6 * totals[0][0] / total_key_count as f64;
-    println!("{mean_key_count} keys: times of {:?} relative to {microseconds:.1} us per key", versions.map(|(name, _)| name));
-    for (mix, times) in MIXES.iter().zip(totals) {
-        println!("{:.3?} {mix:?}", times.map(|time| time / totals[0][0]));
+    // The first round faults in the working memory.
+    let rounds = &rounds[1..];
+    println!("CPU ns for a key and leaf; relative to the first mix; speed-up: {:?}", versions.map(|(name, _)| name));
+    for (mix, name) in names.iter().enumerate() {
+        print!("{name:>28}");
+        for scan in 0..scans.len() {
+            let get_mean = |get_value: &dyn Fn(&[Vec<f64>]) -> f64| get_interquartile_mean(rounds.iter().map(|times: &Vec<_>| get_value(times)));
+            let time = get_mean(&|times| times[mix][scan]);
+            let relative = get_mean(&|times| times[mix][scan] / times[0][scan]);
+            print!(" | {time:5.1} {relative:.3} {:.3}", get_mean(&|times| times[mix][0] / times[mix][scan]));
+        }
+        println!();
     }
 }

@@ -8,8 +8,8 @@ use crate::xor_into;
 pub(crate) struct AnswerChunk<'a>(Mutex<Vec<&'a mut [u8]>>);
 
 impl<'a> AnswerChunk<'a> {
-    pub fn new(answers: &'a mut [&mut [u8]]) -> Self {
-        Self(Mutex::new(answers.iter_mut().map(|answer| &mut **answer).collect()))
+    pub fn new(answers: Vec<&'a mut [u8]>) -> Self {
+        Self(Mutex::new(answers))
     }
 
     /// Adds one thread's contribution. That of key `i` starts at byte `i * stride` of `partial_answers`.

@@ -254,7 +254,7 @@ impl<'a> Run<'a> {
         KeyRun {
             slice,
             prg: &self.prg,
-            overlay: self.version.overlays.get(worker_index),
+            overlays: Vec::from_iter(self.version.overlays.get(worker_index)),
             keys: &self.keys[spec.subtable()][operator],
             answers: self.shard_answers[spec.shard()].chunks_mut(spec.coding().slice_answer_size()).collect(),
         }

@@ -1,12 +1,14 @@
 //! Divides a batch among threads.
 
 use std::cell::RefCell;
+use std::cmp::Reverse;
+use std::collections::BTreeSet;
 
-use blindlist_dpf::{Prg, get_key_size};
+use blindlist_dpf::{KeyView, Prg, get_key_size};
 
 use crate::answers::AnswerChunk;
 use crate::buffer::Buffer;
-use crate::kernel::{CHUNK_KEY_COUNT, Kernel, KeyBlock, KeyChunk};
+use crate::kernel::{CHUNK_KEY_COUNT, Kernel, Key, KeyBlock, KeyChunk};
 use crate::leaf_queue::LeafQueue;
 use crate::thread_pool::ThreadPool;
 use crate::{Overlay, Slice};
@@ -27,8 +29,9 @@ pub struct KeyRun<'a> {
     pub slice: &'a Slice,
     /// The AES keys of the version.
     pub prg: &'a Prg,
-    /// The difference between the slice and the version, if there is one.
-    pub overlay: Option<&'a Overlay>,
+    /// The differences whose XOR turns the slice into the version, in any order. Runs that list the same overlay share
+    /// the work on it.
+    pub overlays: Vec<&'a Overlay>,
     /// Concatenated keys.
     pub keys: &'a [u8],
     /// For each key, the bytes into which its slice answer is XORed. The scan threads thereby sum the answers from
@@ -37,25 +40,37 @@ pub struct KeyRun<'a> {
 }
 
 impl KeyRun<'_> {
-    fn split_chunks(&mut self) -> impl Iterator<Item = KeyChunk<'_>> {
-        let Self { slice, prg, overlay, keys, .. } = *self;
+    /// Returns each key with its answer.
+    fn split_keys(&mut self) -> impl Iterator<Item = (Key<'_>, &mut [u8])> {
+        let (slice, prg, overlays, keys) = (self.slice, self.prg, &self.overlays[..], self.keys);
         let coding = slice.spec().coding();
-        let (key_size, answer_size) = (get_key_size(coding.geometry().row_count()), coding.slice_answer_size());
+        let (row_count, answer_size) = (coding.geometry().row_count(), coding.slice_answer_size());
+        let key_size = get_key_size(row_count);
         assert_eq!(keys.len() % key_size, 0, "keys length is not a multiple of key_size={key_size}");
         assert_eq!(self.answers.len(), keys.len() / key_size, "expected one answer for each key");
         assert!(self.answers.iter().all(|answer| answer.len() == answer_size), "expected answer_size={answer_size}");
-        if let Some(overlay) = overlay {
+        for overlay in overlays {
             let expected = (slice.backend(), slice.spec());
             assert_eq!((overlay.backend(), overlay.spec()), expected, "overlay belongs to another slice");
         }
-        let answers = self.answers.chunks_mut(CHUNK_KEY_COUNT);
-        keys.chunks(CHUNK_KEY_COUNT * key_size).zip(answers).map(move |(keys, answers)| KeyChunk {
-            prg,
-            overlay,
-            keys,
-            answers: AnswerChunk::new(answers),
-        })
+        let keys = keys.chunks(key_size).map(move |key| Key { prg, overlays, view: KeyView::new(row_count, key) });
+        keys.zip(self.answers.iter_mut().map(|answer| &mut **answer))
     }
+}
+
+/// Concatenates the keys of `runs`, which have one slice, so that those with the same large overlays are adjacent.
+fn split_chunks<'a>(runs: &'a mut [KeyRun<'_>]) -> Vec<KeyChunk<'a>> {
+    let mut runs = Vec::from_iter(runs);
+    runs.sort_by_cached_key(|run| {
+        let ranks = run.overlays.iter().map(|&overlay| (Reverse(overlay.count_rows()), std::ptr::from_ref(overlay)));
+        BTreeSet::from_iter(ranks)
+    });
+    let mut keys = runs.into_iter().flat_map(KeyRun::split_keys);
+    let take_chunk = || {
+        let (keys, answers): (Vec<_>, Vec<_>) = keys.by_ref().take(CHUNK_KEY_COUNT).unzip();
+        (!keys.is_empty()).then(|| KeyChunk { keys, answers: AnswerChunk::new(answers) })
+    };
+    std::iter::from_fn(take_chunk).collect()
 }
 
 /// Evaluates batches of keys against slices, on a fixed set of threads.
@@ -87,10 +102,10 @@ impl Scanner {
     pub fn scan(&self, slice: &Slice, prg: &Prg, keys: &[u8], answers: &mut [u8]) {
         answers.fill(0);
         let answers = answers.chunks_mut(slice.spec().coding().slice_answer_size()).collect();
-        self.scan_runs(&mut [KeyRun { slice, prg, overlay: None, keys, answers }]);
+        self.scan_runs(&mut [KeyRun { slice, prg, overlays: Vec::new(), keys, answers }]);
     }
 
-    /// Answers all `runs`. Consecutive runs of one slice share their passes over it.
+    /// Answers all `runs`. Consecutive runs of one slice share their passes over it, and no run is padded.
     ///
     /// One call for several slices is faster than a call for each: the threads spread over the slices, so fewer of them
     /// set up and merge the answers of each block of keys.
@@ -106,7 +121,7 @@ impl Scanner {
     fn scan_with_kernels(&self, runs: &mut [KeyRun<'_>], get_kernel: impl Fn(&Slice) -> &'static dyn Kernel) {
         let slice_chunks: Vec<(&Slice, Vec<KeyChunk>)> = runs
             .chunk_by_mut(|first, second| std::ptr::eq(first.slice, second.slice))
-            .map(|runs| (runs[0].slice, runs.iter_mut().flat_map(KeyRun::split_chunks).collect()))
+            .map(|runs| (runs[0].slice, split_chunks(runs)))
             .collect();
         let (thread_count, mut blocks) = (self.thread_count(), Vec::new());
         let chunk_count: usize = slice_chunks.iter().map(|(_, chunks)| chunks.len()).sum();
@@ -180,7 +195,7 @@ mod tests {
             let [actual, expected] = [avx2 as &dyn Kernel, &Portable].map(|kernel| {
                 let mut answers = vec![0; 530 * coding.slice_answer_size()];
                 let parts = answers.chunks_mut(coding.slice_answer_size()).collect();
-                let run = KeyRun { slice: &slice, prg: &prg, overlay: None, keys: &keys, answers: parts };
+                let run = KeyRun { slice: &slice, prg: &prg, overlays: Vec::new(), keys: &keys, answers: parts };
                 Scanner::new(1, || {}).scan_with_kernels(&mut [run], |_| kernel);
                 answers
             });

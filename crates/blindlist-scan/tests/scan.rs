@@ -1,5 +1,7 @@
 //! Compares every backend with the reference evaluation, and tests the slice format and the decoder.
 
+use std::collections::HashMap;
+
 use blindlist_dpf::{Prg, evaluate_key, get_key_size};
 use blindlist_scan::{
     Backend, BenchmarkError, BenchmarkOptions, Coding, DecodeError, Decoder, KeyRun, Overlay, Scanner, Slice,
@@ -147,6 +149,9 @@ fn check_runs(seed: u64, spec: SliceSpec, runs: &[(usize, Vec<u32>)], thread_cou
     let scanner = Scanner::new(thread_count, || {});
     for backend in Backend::list_supported() {
         let slice = Slice::load(backend, spec, &encoded).unwrap();
+        // One for each patch, so all runs share the first. The first run lists it twice.
+        let create_overlay = |&patch: &&[u8]| (patch.as_ptr(), Overlay::new(backend, spec, &[patch]).unwrap());
+        let patch_overlays = HashMap::<_, _>::from_iter(patches.iter().flatten().map(create_overlay));
         let (mut expected, mut overlays, mut patched_slices) = (Vec::new(), Vec::new(), Vec::new());
         for ((prg, keys), patches) in prgs.iter().zip(&keys).zip(&patches) {
             let mut patched_encoded = encoded.clone();
@@ -163,20 +168,24 @@ fn check_runs(seed: u64, spec: SliceSpec, runs: &[(usize, Vec<u32>)], thread_cou
             patched_slices.push(patched);
         }
         // The runs from `shared_count` on have slices of their own instead of overlays.
-        for shared_count in [runs.len(), 1] {
+        for (shared_count, has_patch_overlays) in [(runs.len(), false), (runs.len(), true), (1, false)] {
             let mut answers: Vec<Vec<u8>> = expected.iter().map(|answers| vec![0xa5; answers.len()]).collect();
             let mut key_runs: Vec<KeyRun> = (answers.iter_mut().enumerate())
                 .map(|(index, answers)| KeyRun {
                     slice: if index < shared_count { &slice } else { &patched_slices[index] },
                     prg: &prgs[index],
-                    overlay: overlays[index].as_ref().filter(|_| index < shared_count),
+                    overlays: match has_patch_overlays {
+                        true => patches[index].iter().map(|patch| &patch_overlays[&patch.as_ptr()]).collect(),
+                        false => overlays[index].iter().filter(|_| index < shared_count).collect(),
+                    },
                     keys: &keys[index],
                     answers: answers.chunks_mut(spec.coding().slice_answer_size()).collect(),
                 })
                 .collect();
             scanner.scan_runs(&mut key_runs);
             answers.iter_mut().flatten().for_each(|byte| *byte ^= 0xa5);
-            assert!(answers == expected, "backend={backend} runs={runs:?} shared_count={shared_count} {spec:?}");
+            let case = format!("shared_count={shared_count} has_patch_overlays={has_patch_overlays}");
+            assert!(answers == expected, "backend={backend} runs={runs:?} {case} {spec:?}");
         }
     }
 }
@@ -380,7 +389,7 @@ fn two_strassen_levels_match_the_plain_product() {
                 keys.chunks(256 * key_size).flat_map(|keys| scan_keys(&scanner, &patched, &prg, keys)).collect();
             let mut actual = vec![0; expected.len()];
             let answers = actual.chunks_mut(spec.coding().slice_answer_size()).collect();
-            let run = KeyRun { slice: &slice, prg: &prg, overlay: Some(&overlay), keys: &keys, answers };
+            let run = KeyRun { slice: &slice, prg: &prg, overlays: vec![&overlay], keys: &keys, answers };
             scanner.scan_runs(&mut [run]);
             assert!(actual == expected, "backend={backend} key_count={key_count} {spec:?}");
         }

@@ -4,7 +4,7 @@ mod portable;
 #[cfg(target_arch = "x86_64")]
 mod x86;
 
-use blindlist_dpf::{KeyView, Prg, get_key_size, get_level_count};
+use blindlist_dpf::{KeyView, Prg, get_level_count};
 pub(crate) use portable::Portable;
 #[cfg(target_arch = "x86_64")]
 pub(crate) use x86::{Avx2, Avx2Gfni, Avx2Vaes, Avx512Gfni};
@@ -14,7 +14,7 @@ use crate::buffer::Buffer;
 use crate::layout::Layout;
 use crate::{Overlay, Slice};
 
-/// The keys of the widest vector. A scan pads each version's keys to a multiple of this.
+/// The keys of the widest vector. A scan pads the keys of each slice to a multiple of this.
 pub const CHUNK_KEY_COUNT: usize = 64;
 /// With narrow rows, the state of this many keys stays in the L2 cache.
 const DEFAULT_BLOCK_KEY_COUNT: usize = 1024;
@@ -32,11 +32,16 @@ pub(crate) trait Kernel: Sync {
     }
 }
 
-/// One or more keys of one version, and the answers that all threads add to.
-pub(crate) struct KeyChunk<'a> {
+/// A key and its list version.
+pub(crate) struct Key<'a> {
     pub prg: &'a Prg,
-    pub overlay: Option<&'a Overlay>,
-    pub keys: &'a [u8],
+    pub overlays: &'a [&'a Overlay],
+    pub view: KeyView<'a>,
+}
+
+/// [`CHUNK_KEY_COUNT`] keys, or fewer in a slice's last chunk, and the answers that all threads add to.
+pub(crate) struct KeyChunk<'a> {
+    pub keys: Vec<Key<'a>>,
     pub answers: AnswerChunk<'a>,
 }
 
@@ -49,26 +54,13 @@ pub(crate) struct KeyBlock<'a, 'b> {
     pub thread_leaf_count: usize,
 }
 
-impl<'a> KeyBlock<'a, '_> {
-    fn row_count(&self) -> u32 {
-        self.slice.spec().coding().geometry().row_count()
-    }
-
+impl KeyBlock<'_, '_> {
     fn level_count(&self) -> usize {
-        get_level_count(self.row_count())
+        get_level_count(self.slice.spec().coding().geometry().row_count())
     }
 
     fn answer_size(&self) -> usize {
         self.slice.spec().coding().slice_answer_size()
-    }
-
-    fn count_keys(&self, chunk: &KeyChunk) -> usize {
-        chunk.keys.len() / get_key_size(self.row_count())
-    }
-
-    fn parse_keys(&self, chunk: &'a KeyChunk) -> Vec<KeyView<'a>> {
-        let row_count = self.row_count();
-        chunk.keys.chunks(get_key_size(row_count)).map(|key| KeyView::new(row_count, key)).collect()
     }
 }
 

@@ -2,7 +2,7 @@
 
 use blindlist_dpf::{KeyView, Prg};
 
-use super::{Kernel, KeyBlock, KeyChunk, get_path_steps};
+use super::{Kernel, Key, KeyBlock, get_path_steps};
 use crate::buffer::Buffer;
 use crate::layout::{GROUP_ROW_COUNT, LEAF_GROUP_COUNT, STRIPE_WIDTH, Word};
 use crate::overlay::Band;
@@ -13,32 +13,27 @@ pub(crate) struct Portable;
 impl Kernel for Portable {
     fn scan_block(&self, block: &KeyBlock, leaves: &mut dyn Iterator<Item = usize>, _scratch: &mut Buffer) {
         let (answer_size, path_length) = (block.answer_size(), block.level_count() + 1);
-        let parse_chunk = |chunk| block.parse_keys(chunk).into_iter().map(move |key| (chunk, key));
-        let keys: Vec<(&KeyChunk, KeyView)> = block.chunks.iter().flat_map(parse_chunk).collect();
+        let keys: Vec<&Key> = block.chunks.iter().flat_map(|chunk| &chunk.keys).collect();
         let mut paths: Vec<Vec<u128>> =
-            keys.iter().map(|(_, key)| vec![u128::from_le_bytes(*key.root); path_length]).collect();
+            keys.iter().map(|key| vec![u128::from_le_bytes(*key.view.root); path_length]).collect();
         let mut answers = vec![0; keys.len() * answer_size];
         let mut previous_leaf = None;
         for leaf in leaves {
-            for (((chunk, key), path), answer) in keys.iter().zip(&mut paths).zip(answers.chunks_mut(answer_size)) {
+            for ((Key { prg, overlays, view: key }, path), answer) in
+                keys.iter().zip(&mut paths).zip(answers.chunks_mut(answer_size))
+            {
                 for (level, is_right) in get_path_steps(key.correction_words.len(), previous_leaf, leaf) {
                     let seed = path[level];
-                    let left = apply_correction(chunk.prg.hash_nodes([seed])[0], &key.correction_words[level], seed);
+                    let left = apply_correction(prg.hash_nodes([seed])[0], &key.correction_words[level], seed);
                     path[level + 1] = if is_right { left ^ seed } else { left };
                 }
-                multiply_leaf(
-                    block.slice,
-                    chunk.overlay,
-                    leaf,
-                    expand_masks(chunk.prg, key, path[path_length - 1]),
-                    answer,
-                );
+                multiply_leaf(block.slice, overlays, leaf, expand_masks(prg, key, path[path_length - 1]), answer);
             }
             previous_leaf = Some(leaf);
         }
         let mut answers = &answers[..];
         for chunk in block.chunks {
-            let (chunk_answers, remaining) = answers.split_at(block.count_keys(chunk) * answer_size);
+            let (chunk_answers, remaining) = answers.split_at(chunk.keys.len() * answer_size);
             chunk.answers.add_answers(chunk_answers, answer_size);
             answers = remaining;
         }
@@ -66,7 +61,7 @@ fn expand_masks(prg: &Prg, key: &KeyView, seed: u128) -> [u64; LEAF_GROUP_COUNT]
 
 fn multiply_leaf(
     slice: &Slice,
-    overlay: Option<&Overlay>,
+    overlays: &[&Overlay],
     leaf: usize,
     mut masks: [u64; LEAF_GROUP_COUNT],
     answer: &mut [u8],
@@ -74,7 +69,8 @@ fn multiply_leaf(
     let node_words = slice.layout().inner_node_words();
     for segment in &slice.layout().segments {
         let masks = &mut masks[..segment.group_count()];
-        let nodes = overlay.filter(|overlay| overlay.has_dense_nodes() && node_words.contains(&segment.word_offset));
+        let nodes =
+            overlays.iter().filter(|overlay| overlay.has_dense_nodes() && node_words.contains(&segment.word_offset));
         let node_differences = nodes.map(|overlay| (overlay.get_nodes(leaf), node_words.start));
         for (words, first_word) in [(slice.get_leaf(leaf), 0)].into_iter().chain(node_differences) {
             for stripe in segment.stripes() {
@@ -89,7 +85,7 @@ fn multiply_leaf(
                 }
             }
         }
-        for band in overlay.into_iter().flat_map(Overlay::bands).filter(|band| band.level == segment.level) {
+        for band in overlays.iter().flat_map(|overlay| overlay.bands()).filter(|band| band.level == segment.level) {
             multiply_band(band, leaf, masks, answer);
         }
         let (low_half, high_half) = masks.split_at_mut(masks.len() / 2);

@@ -289,7 +289,7 @@ pub(super) fn scan_slices(scanner: &Scanner, runs: Vec<KeyRun<'_>>) {
         blindlist_scan::KeyRun {
             slice: copy.as_deref().unwrap_or_else(|| &base_slices[&run.get_lock_key()]),
             prg: &run.version.prg,
-            overlay: overlays.get(index).and_then(Option::as_deref),
+            overlays: Vec::from_iter(overlays.get(index).and_then(Option::as_deref)),
             keys: run.keys,
             answers: std::mem::take(&mut run.answers),
         }

@@ -5,13 +5,14 @@
 use std::ops::Range;
 
 use super::multiply::Multiplication;
+use super::overlay_keys::{KeyMasks, OverlayKeys};
 use super::prefetch::prefetch_line;
 use super::sums::Sums;
 use super::{Simd, TILE_VECTOR_COUNT, build_array};
+use crate::Slice;
 use crate::layout::{GROUP_ROW_COUNT, LEAF_GROUP_COUNT, STRIPE_WIDTH, Segment, TOP_LEVEL, Word};
 use crate::overlay::Band;
 use crate::packing::WordFormat;
-use crate::{Overlay, Slice};
 
 /// A band is multiplied when it has collected this many groups.
 const MIN_PRODUCT_GROUP_COUNT: usize = 64;
@@ -124,6 +125,7 @@ pub(super) struct BandProducts<'a, S: Simd> {
 struct BandProduct<'a, S: Simd> {
     source: Source<'a>,
     vectors: Range<usize>,
+    masks: KeyMasks<S>,
     /// `[key vector][group][digit]`, with room for `capacity` groups.
     selections: &'a mut [S::Vector],
     capacity: usize,
@@ -134,43 +136,42 @@ struct BandProduct<'a, S: Simd> {
 }
 
 /// The sources of one block of keys, each with its key vectors.
-pub(super) struct BandList<'a> {
-    sources: Vec<(Source<'a>, Range<usize>)>,
+pub(super) struct BandList<'a, S: Simd> {
+    sources: Vec<(Source<'a>, Range<usize>, KeyMasks<S>)>,
     tile_leaf_count: usize,
     slice: &'a Slice,
 }
 
-impl<'a> BandList<'a> {
-    /// `vector_overlays` has an element for each key vector, and a tile has at most `tile_leaf_count` leaves.
-    pub fn new(slice: &'a Slice, vector_overlays: &[Option<&'a Overlay>], tile_leaf_count: usize) -> Self {
-        let top = &slice.layout().segments[TOP_LEVEL as usize];
-        let (mut sources, mut vectors) = (Vec::new(), 0..0);
+impl<'a, S: Simd> BandList<'a, S> {
+    /// A tile has at most `tile_leaf_count` leaves.
+    pub fn new(
+        slice: &'a Slice,
+        vector_count: usize,
+        overlay_keys: &[OverlayKeys<'a, S>],
+        tile_leaf_count: usize,
+    ) -> Self {
+        let (top, mut sources) = (&slice.layout().segments[TOP_LEVEL as usize], Vec::new());
         if slice.layout().is_wide() {
             let top_sources = [Source::Top(slice, top), Source::Ancestors(slice, top)];
-            sources.extend(top_sources.map(|source| (source, 0..vector_overlays.len())));
+            sources.extend(top_sources.map(|source| (source, 0..vector_count, vec![None; vector_count])));
         }
-        for run in
-            vector_overlays.chunk_by(|first, second| first.map(std::ptr::from_ref) == second.map(std::ptr::from_ref))
-        {
-            vectors = vectors.end..vectors.end + run.len();
-            sources.extend(
-                run[0].into_iter().flat_map(Overlay::bands).map(|band| (Source::Overlay(band), vectors.clone())),
-            );
+        for OverlayKeys { overlay, vectors, masks } in overlay_keys {
+            sources.extend(overlay.bands().iter().map(|band| (Source::Overlay(band), vectors.clone(), masks.clone())));
         }
         Self { sources, tile_leaf_count, slice }
     }
 
     /// Returns the length of the `storage` of [`BandProducts::new`].
-    pub fn get_storage_length<S: Simd>(&self) -> usize {
+    pub fn get_storage_length(&self) -> usize {
         let group_counts =
-            self.sources.iter().map(|(source, vectors)| source.get_capacity(self.tile_leaf_count) * vectors.len());
+            self.sources.iter().map(|(source, vectors, _)| source.get_capacity(self.tile_leaf_count) * vectors.len());
         group_counts.sum::<usize>() * S::DIGIT_COUNT
     }
 }
 
 impl<'a, S: Simd> BandProducts<'a, S> {
-    pub fn new(simd: S, list: BandList<'a>, mut storage: &'a mut [S::Vector]) -> Self {
-        let create_product = |(source, vectors): (Source<'a>, Range<usize>)| {
+    pub fn new(simd: S, list: BandList<'a, S>, mut storage: &'a mut [S::Vector]) -> Self {
+        let create_product = |(source, vectors, masks): (Source<'a>, Range<usize>, _)| {
             let capacity = source.get_capacity(list.tile_leaf_count);
             let selections =
                 storage.split_off_mut(..vectors.len() * capacity * S::DIGIT_COUNT).expect("storage is long enough");
@@ -180,6 +181,7 @@ impl<'a, S: Simd> BandProducts<'a, S> {
                 capacity,
                 row_counts: vec![0; vectors.len()],
                 vectors,
+                masks,
                 leaves: Vec::new(),
             }
         };
@@ -284,6 +286,7 @@ impl<'a, S: Simd> BandProducts<'a, S> {
             simd.run(
                 #[inline(always)]
                 || {
+                    product.apply_masks(simd);
                     for (stripe, column) in product.source.answer_columns().step_by(STRIPE_WIDTH).enumerate() {
                         let groups = &mut self.stripe_groups;
                         groups.clear();
@@ -307,6 +310,17 @@ impl<'a, S: Simd> BandProducts<'a, S> {
 }
 
 impl<S: Simd> BandProduct<'_, S> {
+    /// Clears the collected bits of the keys that do not use the source.
+    #[inline(always)]
+    fn apply_masks(&mut self, simd: S) {
+        for (selection, mask) in self.selections.chunks_mut(self.capacity * S::DIGIT_COUNT).zip(&self.masks) {
+            let Some(mask) = *mask else { continue };
+            for digits in selection {
+                *digits = simd.and(*digits, mask);
+            }
+        }
+    }
+
     /// Returns the memory for the next `group_count` groups of key vector `vector`.
     #[inline(always)]
     fn append_groups(&mut self, vector: usize, group_count: usize) -> &mut [S::Vector] {

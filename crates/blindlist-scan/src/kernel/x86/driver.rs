@@ -2,15 +2,15 @@
 
 use super::bands::{BandList, BandProducts};
 use super::expand::KeyVector;
+use super::overlay_keys::group_keys_by_overlay;
 use super::plan::Plan;
 use super::prefetch::{Prefetch, Region};
 use super::rows::multiply_leaf;
 use super::strassen::StrassenProduct;
 use super::sums::Sums;
-use super::tail::TailBuffer;
+use super::tail::{TailBuffer, TailList};
 use super::workspace::allocate_vectors;
 use super::{Simd, TILE_VECTOR_COUNT};
-use crate::Overlay;
 use crate::buffer::Buffer;
 use crate::kernel::{CHUNK_KEY_COUNT, DEFAULT_BLOCK_KEY_COUNT, Kernel, KeyBlock};
 use crate::layout::{LEAF_GROUP_COUNT, Layout, STRIPE_WIDTH, TOP_LEVEL, Word};
@@ -69,11 +69,8 @@ struct BlockScan<'a, S: Simd> {
     sums: Sums<'a, S>,
     strassen: Option<StrassenProduct<'a, S>>,
     bands: BandProducts<'a, S>,
-    /// The different tails that a leaf has for the block's keys: its own, or that with an overlay's dense nodes.
-    tail_overlays: Vec<Option<&'a Overlay>>,
-    /// For each key vector, its element of `tail_overlays`.
-    tail_indices: Vec<usize>,
-    /// `[leaf of a tile][element of tail_overlays]`.
+    tail_list: TailList<'a, S>,
+    /// `[leaf of a tile][tail]`.
     tail_buffers: Vec<TailBuffer<S>>,
     /// The operands of one stripe of the row product, for backends that convert them.
     stripe_buffer: Vec<S::Operand>,
@@ -83,13 +80,11 @@ impl<'a, S: Simd> BlockScan<'a, S> {
     #[inline(always)]
     fn new(simd: S, block: &KeyBlock<'a, '_>, scratch: &'a mut Buffer) -> Self {
         let layout = block.slice.layout();
-        let chunk_keys: Vec<_> = block.chunks.iter().map(|chunk| (chunk, block.parse_keys(chunk))).collect();
-        let vector_keys: Vec<_> =
-            chunk_keys.iter().flat_map(|(chunk, keys)| keys.chunks(S::KEY_COUNT).map(|keys| (*chunk, keys))).collect();
-        let vector_overlays: Vec<_> = vector_keys.iter().map(|(chunk, _)| chunk.overlay).collect();
+        let vector_keys = Vec::from_iter(block.chunks.iter().flat_map(|chunk| chunk.keys.chunks(S::KEY_COUNT)));
+        let overlay_keys = group_keys_by_overlay(simd, &vector_keys);
         let plan = Plan::new::<S>(vector_keys.len(), block.thread_leaf_count, layout);
         let key_length = KeyVector::<S>::get_storage_length(block.level_count());
-        let band_list = BandList::new(block.slice, &vector_overlays, plan.tile_leaf_count);
+        let band_list = BandList::new(block.slice, vector_keys.len(), &overlay_keys, plan.tile_leaf_count);
         let stride = plan.tile_leaf_count * S::SELECTION_LENGTH;
         let lengths = [
             plan.vector_count * key_length,
@@ -97,26 +92,20 @@ impl<'a, S: Simd> BlockScan<'a, S> {
             TILE_VECTOR_COUNT * S::SELECTION_LENGTH,
             Sums::<S>::get_storage_length(plan, block.answer_size()),
             StrassenProduct::<S>::get_storage_length(plan),
-            band_list.get_storage_length::<S>(),
+            band_list.get_storage_length(),
         ];
         let [key_storage, selections, folded, sums, strassen_storage, band_storage] =
             allocate_vectors::<S, _>(scratch, lengths);
         // Arbitrary padding would not cancel, because `pshufb` is not linear in indices above 15.
         selections.get_mut(vector_keys.len() * stride..).unwrap_or_default().fill(simd.zero());
-        let (mut tail_overlays, mut tail_indices) = (Vec::<Option<&Overlay>>::new(), Vec::new());
-        for overlay in vector_overlays.iter().map(|overlay| overlay.filter(|overlay| overlay.has_dense_nodes())) {
-            if tail_overlays.last().is_none_or(|last| last.map(std::ptr::from_ref) != overlay.map(std::ptr::from_ref)) {
-                tail_overlays.push(overlay);
-            }
-            tail_indices.push(tail_overlays.len() - 1);
-        }
+        let tail_list = TailList::new(vector_keys.len(), &overlay_keys);
         let key_vectors = vector_keys.iter().zip(key_storage.chunks_mut(key_length));
         Self {
             simd,
             plan,
             layout,
             key_vectors: key_vectors
-                .map(|((chunk, keys), storage)| KeyVector::new(simd, chunk.prg, block.level_count(), keys, storage))
+                .map(|(keys, storage)| KeyVector::new(simd, block.level_count(), keys, storage))
                 .collect(),
             selections,
             folded,
@@ -127,9 +116,8 @@ impl<'a, S: Simd> BlockScan<'a, S> {
                 None
             },
             bands: BandProducts::new(simd, band_list, band_storage),
-            tail_buffers: (0..plan.tile_leaf_count * tail_overlays.len()).map(|_| TailBuffer::new()).collect(),
-            tail_overlays,
-            tail_indices,
+            tail_buffers: (0..plan.tile_leaf_count * tail_list.count_tails()).map(|_| TailBuffer::new()).collect(),
+            tail_list,
             stripe_buffer: Vec::new(),
         }
     }
@@ -140,11 +128,9 @@ impl<'a, S: Simd> BlockScan<'a, S> {
         let Self { simd, plan, layout, .. } = *self;
         let (first_column, stride) = (plan.column_count(), plan.tile_leaf_count * S::SELECTION_LENGTH);
         let (mut tails, mut tail_buffers) = (Vec::new(), std::mem::take(&mut self.tail_buffers));
-        let tail_count = self.tail_overlays.len();
+        let tail_count = self.tail_list.count_tails();
         for ((&leaf, &words), buffers) in leaves.iter().zip(words).zip(tail_buffers.chunks_mut(tail_count)) {
-            for (buffer, &overlay) in buffers.iter_mut().zip(&self.tail_overlays) {
-                tails.push(buffer.create_tail(simd, (layout, first_column), (leaf, words), overlay));
-            }
+            self.tail_list.create_tails(simd, (layout, first_column), (leaf, words), buffers, &mut tails);
         }
         let pass_count = self.key_vectors.len().div_ceil(TILE_VECTOR_COUNT);
         let row_group_count = layout.segments[0].stored_width.div_ceil(STRIPE_WIDTH) * LEAF_GROUP_COUNT;
@@ -177,31 +163,9 @@ impl<'a, S: Simd> BlockScan<'a, S> {
                 }
                 let get_selection = |index: usize| &self.selections[start + index * stride..][..S::SELECTION_LENGTH];
                 let get_folded = |index: usize| &self.folded[index * S::SELECTION_LENGTH..][..S::SELECTION_LENGTH];
-                match self.tail_indices[vectors.clone()] {
-                    [first, second] if first == second => {
-                        let (selections, folded) =
-                            ([get_selection(0), get_selection(1)], [get_folded(0), get_folded(1)]);
-                        tails[first].multiply(
-                            simd,
-                            selections,
-                            folded,
-                            self.sums.get_tails_mut(vectors.start),
-                            &mut prefetch,
-                        );
-                    }
-                    ref tail_indices => {
-                        for (index, &tail_index) in tail_indices.iter().enumerate() {
-                            let sums = self.sums.get_tails_mut(vectors.start + index);
-                            tails[tail_index].multiply(
-                                simd,
-                                [get_selection(index)],
-                                [get_folded(index)],
-                                sums,
-                                &mut prefetch,
-                            );
-                        }
-                    }
-                }
+                let last = vectors.len() - 1;
+                let expansions = [[get_selection(0), get_selection(last)], [get_folded(0), get_folded(last)]];
+                self.tail_list.multiply_tails(simd, tails, vectors.clone(), expansions, &mut self.sums, &mut prefetch);
             }
             if let Some(strassen) = self.strassen.as_mut().filter(|_| plan.level_count == 1) {
                 strassen.add_pair(simd, pass, self.selections, leaves.len());
@@ -249,7 +213,7 @@ impl<'a, S: Simd> BlockScan<'a, S> {
         let mut answers = vec![0; CHUNK_KEY_COUNT * column_count];
         let mut vectors = 0..0;
         for chunk in block.chunks {
-            vectors = vectors.end..vectors.end + block.count_keys(chunk).div_ceil(S::KEY_COUNT);
+            vectors = vectors.end..vectors.end + chunk.keys.len().div_ceil(S::KEY_COUNT);
             for (vector, answers) in vectors.clone().zip(answers.chunks_mut(S::KEY_COUNT * column_count)) {
                 if let Some(strassen) = self.strassen.as_ref().filter(|_| vector % self.plan.part_count() == 0) {
                     strassen.add_to_answers(simd, vector / self.plan.part_count(), self.sums.stripes);

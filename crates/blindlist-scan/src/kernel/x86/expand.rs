@@ -2,24 +2,69 @@
 
 use std::arch::x86_64::*;
 
-use blindlist_dpf::{KeyView, LEAF_BLOCK_COUNT, Prg};
+use blindlist_dpf::{LEAF_BLOCK_COUNT, Prg};
 
 use super::prefetch::{CACHE_LINE_SIZE, Prefetch, Region};
 use super::{Blocks, Simd, build_array, get_block_index, transpose_bytes};
-use crate::kernel::get_path_steps;
+use crate::kernel::{Key, get_path_steps};
 
-type RoundKeys = [__m128i; 11];
+type RoundKeys<K = __m128i> = [K; 11];
 
-/// The AES key schedules of a [`Prg`].
-struct Ciphers {
-    tree: RoundKeys,
-    leaf: RoundKeys,
+/// One round's AES key for each key of a vector.
+trait RoundKey<S: Simd>: Copy {
+    /// Returns the round keys for vector `index` of a [`Blocks`].
+    fn get_vector(&self, simd: S, index: usize) -> S::Vector;
+}
+
+impl<S: Simd> RoundKey<S> for __m128i {
+    #[inline(always)]
+    fn get_vector(&self, simd: S, _index: usize) -> S::Vector {
+        simd.broadcast_block(*self)
+    }
+}
+
+impl<S: Simd> RoundKey<S> for Blocks<S> {
+    #[inline(always)]
+    fn get_vector(&self, _simd: S, index: usize) -> S::Vector {
+        self[index]
+    }
+}
+
+/// The AES key schedules of a [`Prg`], or of one for each key of a vector.
+struct Ciphers<K = __m128i> {
+    tree: RoundKeys<K>,
+    leaf: RoundKeys<K>,
 }
 
 impl Ciphers {
     fn new(_simd: impl Simd, prg: &Prg) -> Self {
         // SAFETY: every implementation of `Simd` requires AES-NI and SSSE3.
         unsafe { Self { tree: expand_aes_key(prg.tree_key()), leaf: expand_aes_key(prg.leaf_key()) } }
+    }
+}
+
+#[expect(clippy::large_enum_variant, reason = "nearly all vectors have the large variant")]
+enum VectorCiphers<S: Simd> {
+    Shared(Ciphers),
+    /// For keys of several list versions. They take 64 times the cache.
+    PerKey(Box<Ciphers<Blocks<S>>>),
+}
+
+impl<S: Simd> VectorCiphers<S> {
+    fn new(simd: S, keys: &[Key]) -> Self {
+        if keys.iter().all(|key| std::ptr::eq(key.prg, keys[0].prg)) {
+            return Self::Shared(Ciphers::new(simd, keys[0].prg));
+        }
+        let mut per_key = Box::new(Ciphers { tree: [[simd.zero(); 16]; 11], leaf: [[simd.zero(); 16]; 11] });
+        for (index, key) in keys.iter().enumerate() {
+            let Ciphers { tree, leaf } = Ciphers::new(simd, key.prg);
+            for (blocks, round_key) in per_key.tree.iter_mut().zip(tree).chain(per_key.leaf.iter_mut().zip(leaf)) {
+                // SAFETY: both types are 16 bytes, and every bit pattern is valid for both.
+                S::as_blocks(blocks)[get_block_index::<S>(index)] =
+                    unsafe { std::mem::transmute::<__m128i, [u8; 16]>(round_key) };
+            }
+        }
+        Self::PerKey(per_key)
     }
 }
 
@@ -43,14 +88,19 @@ fn to_block(value: u128) -> __m128i {
     unsafe { std::mem::transmute(value) }
 }
 
-/// The keys of one vector, and their seeds on the path to the most recent leaf.
+/// The keys of one vector.
 pub(super) struct KeyVector<'a, S: Simd> {
+    path: TreePath<'a, S>,
+    ciphers: VectorCiphers<S>,
+}
+
+/// The correction words of a vector of keys, and their seeds on the path to the most recent leaf.
+struct TreePath<'a, S: Simd> {
     /// For each level from the root on, its seeds and its correction word, which for a leaf has several blocks. The
     /// parts that every leaf needs are therefore at the end.
     storage: &'a mut [Blocks<S>],
     level_count: usize,
     leaf: Option<usize>,
-    ciphers: Ciphers,
 }
 
 impl<'a, S: Simd> KeyVector<'a, S> {
@@ -60,9 +110,9 @@ impl<'a, S: Simd> KeyVector<'a, S> {
     }
 
     /// Lanes beyond the end of `keys` evaluate whatever `storage` holds. No other lane's answer depends on them.
-    pub fn new(simd: S, prg: &Prg, level_count: usize, keys: &[KeyView], storage: &'a mut [S::Vector]) -> Self {
+    pub fn new(simd: S, level_count: usize, keys: &[Key], storage: &'a mut [S::Vector]) -> Self {
         let storage: &mut [Blocks<S>] = storage.as_chunks_mut().0;
-        for (index, key) in keys.iter().enumerate() {
+        for (index, Key { view: key, .. }) in keys.iter().enumerate() {
             let block_index = get_block_index::<S>(index);
             S::as_blocks(&mut storage[0])[block_index] = *key.root;
             for (level, word) in key.correction_words.iter().enumerate() {
@@ -72,14 +122,15 @@ impl<'a, S: Simd> KeyVector<'a, S> {
                 S::as_blocks(blocks)[block_index] = *word;
             }
         }
-        Self { storage, level_count, leaf: None, ciphers: Ciphers::new(simd, prg) }
+        Self { path: TreePath { storage, level_count, leaf: None }, ciphers: VectorCiphers::new(simd, keys) }
     }
 
     /// Returns the part of the storage that the expansion of `leaf` uses.
     #[inline(always)]
     pub fn get_region(&self, leaf: usize) -> Region {
-        let first_level = self.level_count - get_path_steps(self.level_count, self.leaf, leaf).count();
-        let blocks = &self.storage[2 * first_level..];
+        let TreePath { storage, level_count, leaf: previous_leaf } = &self.path;
+        let first_level = level_count - get_path_steps(*level_count, *previous_leaf, leaf).count();
+        let blocks = &storage[2 * first_level..];
         (blocks.as_ptr().cast(), size_of_val(blocks))
     }
 
@@ -94,11 +145,29 @@ impl<'a, S: Simd> KeyVector<'a, S> {
         folded: &mut [S::Vector],
         regions: [Region; 2],
     ) {
+        match &self.ciphers {
+            VectorCiphers::Shared(ciphers) => self.path.expand_leaf(simd, ciphers, leaf, selection, folded, regions),
+            VectorCiphers::PerKey(ciphers) => self.path.expand_leaf(simd, ciphers, leaf, selection, folded, regions),
+        }
+    }
+}
+
+impl<S: Simd> TreePath<'_, S> {
+    #[inline(always)]
+    fn expand_leaf(
+        &mut self,
+        simd: S,
+        ciphers: &Ciphers<impl RoundKey<S>>,
+        leaf: usize,
+        selection: &mut [S::Vector],
+        folded: &mut [S::Vector],
+        regions: [Region; 2],
+    ) {
         simd.run(
             #[inline(always)]
             || {
-                self.descend_to_leaf(simd, leaf);
-                self.expand_seeds(simd, selection, folded, regions);
+                self.descend_to_leaf(simd, &ciphers.tree, leaf);
+                self.expand_seeds(simd, &ciphers.leaf, selection, folded, regions);
                 // The levels that are shorter than a block.
                 for length in [8, 4, 2].map(|group_count| group_count * S::DIGIT_COUNT) {
                     for index in length..2 * length {
@@ -110,7 +179,7 @@ impl<'a, S: Simd> KeyVector<'a, S> {
     }
 
     #[inline(always)]
-    fn descend_to_leaf(&mut self, simd: S, leaf: usize) {
+    fn descend_to_leaf(&mut self, simd: S, round_keys: &RoundKeys<impl RoundKey<S>>, leaf: usize) {
         let level_count = self.level_count;
         let high_half = simd.broadcast_block(to_block(u128::MAX << 64));
         let previous_leaf = self.leaf.replace(leaf);
@@ -126,17 +195,17 @@ impl<'a, S: Simd> KeyVector<'a, S> {
             let [seeds, corrections, children] =
                 self.storage[2 * level..].first_chunk_mut().expect("the path has this level");
             let side_mask = simd.broadcast_block(to_block(if is_right { u128::MAX } else { 0 }));
-            let last_key = simd.broadcast_block(self.ciphers.tree[10]);
             let inputs =
                 build_array!(16, |index| simd.xor(simd.swap_halves(seeds[index]), simd.and(seeds[index], high_half)));
             encrypt_blocks(
                 simd,
-                &self.ciphers.tree,
-                &inputs,
-                simd.zero(),
+                round_keys,
+                #[inline(always)]
+                |index| simd.xor(inputs[index], round_keys[0].get_vector(simd, index)),
                 children,
                 #[inline(always)]
                 |index| {
+                    let last_key = round_keys[10].get_vector(simd, index);
                     let correction = simd.and(corrections[index], simd.get_control_mask(seeds[index]));
                     simd.xor(simd.xor(simd.xor(last_key, inputs[index]), correction), simd.and(seeds[index], side_mask))
                 },
@@ -145,13 +214,19 @@ impl<'a, S: Simd> KeyVector<'a, S> {
     }
 
     #[inline(always)]
-    fn expand_seeds(&self, simd: S, selection: &mut [S::Vector], folded: &mut [S::Vector], regions: [Region; 2]) {
+    fn expand_seeds(
+        &self,
+        simd: S,
+        round_keys: &RoundKeys<impl RoundKey<S>>,
+        selection: &mut [S::Vector],
+        folded: &mut [S::Vector],
+        regions: [Region; 2],
+    ) {
         let level_count = self.level_count;
         let seeds = &self.storage[2 * level_count];
         let masks = build_array!(16, |index| simd.get_control_mask(seeds[index]));
         // The last round's XOR also adds the seed and the correction.
-        let last_key = simd.broadcast_block(self.ciphers.leaf[10]);
-        let seeds = &build_array!(16, |index| simd.xor(seeds[index], last_key));
+        let seeds = &build_array!(16, |index| simd.xor(seeds[index], round_keys[10].get_vector(simd, index)));
         let (selection, folded) = (&mut selection[..S::SELECTION_LENGTH], &mut folded[..S::SELECTION_LENGTH]);
         for (block, corrections) in self.storage[2 * level_count + 1..][..LEAF_BLOCK_COUNT].iter().enumerate() {
             for (address, size) in regions {
@@ -159,15 +234,18 @@ impl<'a, S: Simd> KeyVector<'a, S> {
                 Prefetch::new_stream(address.wrapping_add(block * line_count * CACHE_LINE_SIZE))
                     .fetch_lines(line_count);
             }
-            let tweak = simd.xor(simd.broadcast_block(to_block(2 * block as u128)), last_key);
+            let tweak = simd.broadcast_block(to_block(2 * block as u128));
             // Otherwise the compiler hoists these 32 loads out of the loop, and spills the round keys to make room.
             let (seeds, masks) = std::hint::black_box((seeds, &masks));
             let mut outputs = [simd.zero(); 16];
             encrypt_blocks(
                 simd,
-                &self.ciphers.leaf,
-                seeds,
-                tweak,
+                round_keys,
+                #[inline(always)]
+                |index| {
+                    let [first_key, last_key] = build_array!([0 10], |round| round_keys[round].get_vector(simd, index));
+                    simd.xor(seeds[index], simd.xor(simd.xor(first_key, last_key), tweak))
+                },
                 &mut outputs,
                 #[inline(always)]
                 |index| simd.xor(seeds[index], simd.and(corrections[index], masks[index])),
@@ -204,29 +282,28 @@ fn store_block<S: Simd>(
     }
 }
 
-/// Encrypts `inputs[index] ^ tweak` into `outputs[index]`, with `get_last_key(index)` as the last round key.
+/// Encrypts into `outputs[index]`, from the state `get_first_state(index)` after the first round key on, and with
+/// `get_last_key(index)` as the last round key.
 #[inline(always)]
 fn encrypt_blocks<S: Simd>(
     simd: S,
-    round_keys: &RoundKeys,
-    inputs: &Blocks<S>,
-    tweak: S::Vector,
+    round_keys: &RoundKeys<impl RoundKey<S>>,
+    get_first_state: impl Fn(usize) -> S::Vector,
     outputs: &mut Blocks<S>,
     get_last_key: impl Fn(usize) -> S::Vector,
 ) {
-    let first_key = simd.xor(simd.broadcast_block(round_keys[0]), tweak);
     for start in (0..16).step_by(S::AES_STATE_COUNT) {
         let mut states = [simd.zero(); 16];
         let states = &mut states[..S::AES_STATE_COUNT];
-        for (state, &input) in states.iter_mut().zip(&inputs[start..]) {
-            *state = simd.xor(input, first_key);
-        }
+        build_array!(16, |index| if let Some(state) = states.get_mut(index) {
+            *state = get_first_state(start + index);
+        });
         // Unrolled, the compiler orders the rounds of many states so that each waits for the previous one.
         let middle_keys =
             if S::AES_STATE_COUNT > 4 { std::hint::black_box(&round_keys[1..10]) } else { &round_keys[1..10] };
-        for &round_key in middle_keys {
-            for state in &mut *states {
-                *state = simd.encrypt_round(*state, simd.broadcast_block(round_key));
+        for round_key in middle_keys {
+            for (index, state) in states.iter_mut().enumerate() {
+                *state = simd.encrypt_round(*state, round_key.get_vector(simd, start + index));
             }
         }
         build_array!(16, |index| if let Some(&state) = states.get(index) {

@@ -9,6 +9,7 @@ mod bands;
 mod driver;
 mod expand;
 mod multiply;
+mod overlay_keys;
 mod plan;
 mod prefetch;
 mod rows;

@@ -1,10 +1,135 @@
 //! Multiplies by the definition, right after the expansion, while the selection vectors are in the L1 cache.
 
-use super::Simd;
+use std::ops::Range;
+
 use super::multiply::Multiplication;
+use super::overlay_keys::OverlayKeys;
 use super::prefetch::Prefetch;
-use crate::layout::{LEAF_GROUP_COUNT, Layout, STRIPE_WIDTH, TOP_LEVEL, Word};
+use super::sums::Sums;
+use super::{Simd, TILE_VECTOR_COUNT};
+use crate::layout::{LEAF_GROUP_COUNT, Layout, STRIPE_WIDTH, Segment, TOP_LEVEL, Word};
 use crate::{Overlay, xor_into};
+
+/// The words of a [`Tail`].
+enum TailSource<'a> {
+    /// The leaf's own, with the dense nodes of these overlays added.
+    Leaf(Vec<&'a Overlay>),
+    /// Only the dense nodes of an overlay.
+    Nodes(&'a Overlay),
+}
+
+impl PartialEq for TailSource<'_> {
+    fn eq(&self, other: &Self) -> bool {
+        let get_address = |overlay: &&Overlay| std::ptr::from_ref(*overlay).addr();
+        match (self, other) {
+            (Self::Leaf(first), Self::Leaf(second)) => first.iter().map(get_address).eq(second.iter().map(get_address)),
+            (Self::Nodes(first), Self::Nodes(second)) => get_address(first) == get_address(second),
+            _ => false,
+        }
+    }
+}
+
+/// The different tails that a leaf has for the keys of one block.
+pub(super) struct TailList<'a, S: Simd> {
+    sources: Vec<TailSource<'a>>,
+    /// For each key vector, the element of `sources` that all its keys use.
+    shared_indices: Vec<usize>,
+    /// For each key vector, the elements of `sources` that only some of its keys use, with the masks of those keys.
+    masked_indices: Vec<Vec<(usize, S::Vector)>>,
+}
+
+impl<'a, S: Simd> TailList<'a, S> {
+    pub fn new(vector_count: usize, overlay_keys: &[OverlayKeys<'a, S>]) -> Self {
+        let mut sources = Vec::new();
+        let mut intern_source = |source| {
+            sources.iter().position(|other| *other == source).unwrap_or_else(|| {
+                sources.push(source);
+                sources.len() - 1
+            })
+        };
+        let (mut shared_indices, mut masked_indices) = (Vec::new(), vec![Vec::new(); vector_count]);
+        for (vector, masked_indices) in masked_indices.iter_mut().enumerate() {
+            let mut overlays = Vec::new();
+            for keys in
+                overlay_keys.iter().filter(|keys| keys.overlay.has_dense_nodes() && keys.vectors.contains(&vector))
+            {
+                match keys.masks[vector - keys.vectors.start] {
+                    None => overlays.push(keys.overlay),
+                    Some(mask) => masked_indices.push((intern_source(TailSource::Nodes(keys.overlay)), mask)),
+                }
+            }
+            shared_indices.push(intern_source(TailSource::Leaf(overlays)));
+        }
+        Self { sources, shared_indices, masked_indices }
+    }
+
+    pub fn count_tails(&self) -> usize {
+        self.sources.len()
+    }
+
+    /// Appends the tails of `leaf`, which has `words`, to `tails`. Each uses one of `buffers`.
+    #[inline(always)]
+    pub fn create_tails<'b>(
+        &'b self,
+        simd: S,
+        (layout, first_column): (&'b Layout, usize),
+        (leaf, words): (usize, &'b [Word]),
+        buffers: &'b mut [TailBuffer<S>],
+        tails: &mut Vec<Tail<'b, S>>,
+    ) {
+        let (start, nodes) = (first_column * LEAF_GROUP_COUNT, layout.inner_node_words());
+        let words = &words[start..if layout.is_wide() { nodes.end } else { layout.leaf_word_count }];
+        let segments = &layout.segments[..TOP_LEVEL as usize + usize::from(!layout.is_wide())];
+        for (source, TailBuffer { patched_words, operands }) in self.sources.iter().zip(buffers) {
+            let (segments, words) = match source {
+                TailSource::Nodes(overlay) => (&segments[1..TOP_LEVEL as usize], overlay.get_nodes(leaf)),
+                TailSource::Leaf(overlays) if overlays.is_empty() => (segments, words),
+                TailSource::Leaf(overlays) => {
+                    words.clone_into(patched_words);
+                    for overlay in overlays {
+                        let target = patched_words[nodes.start - start..].as_flattened_mut();
+                        xor_into(target, overlay.get_nodes(leaf).as_flattened());
+                    }
+                    (segments, &patched_words[..])
+                }
+            };
+            tails.push(Tail { segments, first_column, operands: simd.prepare_operands(words, operands) });
+        }
+    }
+
+    /// Adds the products of a leaf's `tails` and the expansions of up to [`TILE_VECTOR_COUNT`] key `vectors` to `sums`.
+    #[inline(always)]
+    pub fn multiply_tails(
+        &self,
+        simd: S,
+        tails: &[Tail<S>],
+        vectors: Range<usize>,
+        [selections, folded]: [[&[S::Vector]; TILE_VECTOR_COUNT]; 2],
+        sums: &mut Sums<S>,
+        prefetch: &mut Prefetch,
+    ) {
+        match self.shared_indices[vectors.clone()] {
+            [first, second] if first == second => {
+                tails[first].multiply(simd, selections, folded, sums.get_tails_mut(vectors.start), prefetch);
+            }
+            ref indices => {
+                for (position, &index) in indices.iter().enumerate() {
+                    let sums = sums.get_tails_mut(vectors.start + position);
+                    tails[index].multiply(simd, [selections[position]], [folded[position]], sums, prefetch);
+                }
+            }
+        }
+        for (vector, folded) in vectors.zip(folded) {
+            for &(index, mask) in &self.masked_indices[vector] {
+                let mut masked = Vec::with_capacity(folded.len());
+                for &digits in folded {
+                    masked.push(simd.and(digits, mask));
+                }
+                tails[index].multiply(simd, [&[]], [&masked], sums.get_tails_mut(vector), &mut prefetch.clone());
+            }
+        }
+    }
+}
 
 /// The memory of one [`Tail`].
 pub(super) struct TailBuffer<S: Simd> {
@@ -17,34 +142,12 @@ impl<S: Simd> TailBuffer<S> {
     pub fn new() -> Self {
         Self { patched_words: Vec::new(), operands: Vec::new() }
     }
-
-    /// Returns the tail of `leaf`, which has `words`, with the dense nodes of `overlay` added.
-    #[inline(always)]
-    pub fn create_tail<'a>(
-        &'a mut self,
-        simd: S,
-        (layout, first_column): (&'a Layout, usize),
-        (leaf, words): (usize, &'a [Word]),
-        overlay: Option<&Overlay>,
-    ) -> Tail<'a, S> {
-        let (start, nodes) = (first_column * LEAF_GROUP_COUNT, layout.inner_node_words());
-        let mut words = &words[start..if layout.is_wide() { nodes.end } else { layout.leaf_word_count }];
-        if let Some(overlay) = overlay {
-            words.clone_into(&mut self.patched_words);
-            xor_into(
-                self.patched_words[nodes.start - start..].as_flattened_mut(),
-                overlay.get_nodes(leaf).as_flattened(),
-            );
-            words = &self.patched_words;
-        }
-        Tail { layout, first_column, operands: simd.prepare_operands(words, &mut self.operands) }
-    }
 }
 
 /// The words of a leaf that the row product leaves out: the rows from `first_column` on, and the Merkle nodes.
 /// The top segment of wide rows is left to the band products.
 pub(super) struct Tail<'a, S: Simd> {
-    layout: &'a Layout,
+    segments: &'a [Segment],
     first_column: usize,
     operands: &'a [S::Operand],
 }
@@ -52,7 +155,7 @@ pub(super) struct Tail<'a, S: Simd> {
 impl<S: Simd> Tail<'_, S> {
     /// Adds the products of `selections` and `folded` to `sums`, which have the columns from `first_column` on.
     #[inline(always)]
-    pub fn multiply<const VECTORS: usize>(
+    fn multiply<const VECTORS: usize>(
         &self,
         simd: S,
         selections: [&[S::Vector]; VECTORS],
@@ -64,7 +167,7 @@ impl<S: Simd> Tail<'_, S> {
             #[inline(always)]
             || {
                 let mut operands = self.operands;
-                for segment in &self.layout.segments[..TOP_LEVEL as usize + usize::from(!self.layout.is_wide())] {
+                for segment in self.segments {
                     let group_count = segment.group_count();
                     let length = group_count * S::DIGIT_COUNT;
                     let (first_column, selections) = match segment.level {
