@@ -5,6 +5,7 @@ use rayon::prelude::*;
 
 use crate::coding::HEADER_SIZE;
 use crate::format::{PATCH_MAGIC, SLICE_MAGIC, encode_header, parse_patch, parse_slice};
+use crate::packing::is_zero;
 use crate::reed_solomon::Interpolator;
 use crate::{SliceError, SliceSpec};
 
@@ -62,26 +63,62 @@ pub fn encode_slice_patch(diff: &TableDiff, spec: &SliceSpec) -> Vec<u8> {
         }
     }
     let encoder = ShardEncoder::new(spec);
-    let mut patch = encode_header(PATCH_MAGIC, spec);
+    let mut builder = PatchBuilder::default();
     for (level, mut entries) in spec.levels().zip(levels) {
         entries.sort_unstable_by_key(|&(index, _)| index);
         let (indices, differences): (Vec<u32>, Vec<&[u8]>) = entries.into_iter().unzip();
         let width = spec.coding().get_width(level);
-        let mut shard = vec![0; indices.len() * width];
-        for (values, output) in differences.chunks(CHUNK_VALUE_COUNT).zip(shard.chunks_mut(CHUNK_VALUE_COUNT * width)) {
-            encoder.encode_values(values, width, output);
+        for (indices, values) in indices.chunks(CHUNK_VALUE_COUNT).zip(differences.chunks(CHUNK_VALUE_COUNT)) {
+            let mut shard = vec![0; values.len() * width];
+            encoder.encode_values(values, width, &mut shard);
+            indices.iter().zip(shard.chunks(width)).for_each(|(&index, bytes)| builder.add_entry(level, index, bytes));
         }
-        // A changed record touches only some of a row's data shards.
-        let changed: Vec<(u32, &[u8])> = indices
-            .into_iter()
-            .zip(shard.chunks(width))
-            .filter(|(_, bytes)| bytes.iter().any(|&byte| byte != 0))
-            .collect();
-        patch.extend((changed.len() as u32).to_le_bytes());
-        patch.extend(changed.iter().flat_map(|(index, _)| index.to_le_bytes()));
-        changed.iter().for_each(|(_, bytes)| patch.extend_from_slice(bytes));
     }
-    patch
+    builder.encode_patch(spec)
+}
+
+/// The changed rows and nodes of one shard of a sub-table, from which it encodes the patch of any partition.
+#[derive(Default)]
+pub struct PatchBuilder {
+    /// For each level, the ascending indices and their differences.
+    levels: Vec<(Vec<[u8; 4]>, Vec<u8>)>,
+}
+
+impl PatchBuilder {
+    /// Adds the `difference` of the row or node `index`, which follows all earlier ones of `level`, unless it is zero.
+    pub fn add_entry(&mut self, level: u32, index: u32, difference: &[u8]) {
+        // A changed record touches only some of a row's data shards and stripes.
+        if is_zero(difference) {
+            return;
+        }
+        self.levels.resize_with(self.levels.len().max(level as usize + 1), Default::default);
+        let (indices, differences) = &mut self.levels[level as usize];
+        indices.push(index.to_le_bytes());
+        differences.extend_from_slice(difference);
+    }
+
+    /// Removes all entries, and keeps their memory.
+    pub fn clear_entries(&mut self) {
+        for (indices, differences) in &mut self.levels {
+            indices.clear();
+            differences.clear();
+        }
+    }
+
+    /// Returns the patch of the entries that the slice `spec` holds.
+    pub fn encode_patch(&self, spec: &SliceSpec) -> Vec<u8> {
+        let (mut patch, empty_level) = (encode_header(PATCH_MAGIC, spec), Default::default());
+        for level in spec.levels() {
+            let (indices, differences) = self.levels.get(level as usize).unwrap_or(&empty_level);
+            let (width, range) = (spec.coding().get_width(level), spec.get_index_range(level));
+            let [start, end] = [range.start, range.end]
+                .map(|bound| indices.partition_point(|&index| (u32::from_le_bytes(index) as usize) < bound));
+            patch.extend(((end - start) as u32).to_le_bytes());
+            patch.extend_from_slice(indices[start..end].as_flattened());
+            patch.extend_from_slice(&differences[start * width..end * width]);
+        }
+        patch
+    }
 }
 
 /// Applies the result of [`encode_slice_patch`] to the result of [`encode_slice`]. An error leaves `encoded` unchanged.

@@ -50,11 +50,23 @@ impl WordFormat {
     /// Returns `row` of `word`.
     #[inline(always)]
     fn unpack_byte(self, row: usize, word: u64) -> u8 {
-        let rows = match self {
-            Self::Plain => word,
-            Self::BitMatrix => transpose_bits(word.swap_bytes()),
-        };
-        (rows >> (8 * row)) as u8
+        match self {
+            Self::Plain => (word >> (8 * row)) as u8,
+            // The factor moves the bit of byte `7 - b` to bit `b` of the top byte.
+            Self::BitMatrix => {
+                (((word >> row) & 0x0101_0101_0101_0101).wrapping_mul(0x8040_2010_0804_0201) >> 56) as u8
+            }
+        }
+    }
+
+    /// Returns `row` of each of `words`.
+    #[inline(always)]
+    fn unpack_bytes(self, row: usize, words: &[Word; STRIPE_WIDTH]) -> [u8; STRIPE_WIDTH] {
+        let mut bytes = [0; STRIPE_WIDTH];
+        for (byte, &word) in bytes.iter_mut().zip(words) {
+            *byte = self.unpack_byte(row, u64::from_le_bytes(word));
+        }
+        bytes
     }
 
     /// Fills `words`, at most a stripe, from `first_column` on of the 8 rows in `group`. Columns after a row's end are zero.
@@ -195,10 +207,21 @@ impl Segment {
 
     /// Fills `value` from `first_column` on of `row` of the segment in the `words` of a leaf.
     pub fn read_row(&self, format: WordFormat, words: &[Word], row: usize, first_column: usize, value: &mut [u8]) {
-        for (column, byte) in (first_column..).zip(value) {
-            let word = words[self.get_word_index(row / GROUP_ROW_COUNT, column)];
-            *byte = format.unpack_byte(row % GROUP_ROW_COUNT, u64::from_le_bytes(word));
+        let (group, row) = (row / GROUP_ROW_COUNT, row % GROUP_ROW_COUNT);
+        let stripe_count = if first_column.is_multiple_of(STRIPE_WIDTH) { value.len() / STRIPE_WIDTH } else { 0 };
+        let (stripes, remainder) = value.split_at_mut(stripe_count * STRIPE_WIDTH);
+        for (column, byte) in (first_column + stripes.len()..).zip(remainder) {
+            *byte = format.unpack_byte(row, u64::from_le_bytes(words[self.get_word_index(group, column)]));
         }
+        run_vectorized(
+            #[inline(always)]
+            || {
+                for (column, bytes) in (first_column..).step_by(STRIPE_WIDTH).zip(stripes.as_chunks_mut().0) {
+                    let words = words[self.get_word_index(group, column)..].first_chunk().expect("the stripe is whole");
+                    *bytes = format.unpack_bytes(row, words);
+                }
+            },
+        );
     }
 
     /// XORs the entries that `patch_level`, which has the segment's level, has for `leaf` into the `words` of that leaf.

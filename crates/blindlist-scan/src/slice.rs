@@ -138,6 +138,13 @@ impl Slice {
         );
     }
 
+    /// Fills `value` from the byte `offset` on of the row (`level` 0) or node `index`, which the slice must have.
+    pub fn read_value(&self, level: u32, index: usize, offset: usize, value: &mut [u8]) {
+        let (segment, row) = (self.get_segment(level), index & ((LEAF_ROWS >> level).max(1) - 1));
+        let first_column = self.spec.coding().get_answer_offset(level) - segment.answer_offset + offset;
+        segment.read_row(self.backend.word_format(), self.find_leaf(level, index), row, first_column, value);
+    }
+
     /// Returns whether all copies of each upper Merkle node are equal. Scans read every copy, and the other methods one.
     pub fn has_consistent_copies(&self) -> bool {
         let (segment, mut top_levels) = (self.get_segment(TOP_LEVEL), TopLevels::new_zeroed(self.spec));
@@ -234,15 +241,18 @@ impl Slice {
         if values.is_empty() {
             return;
         }
-        let (coding, segment, format) = (self.spec.coding(), self.get_segment(level), self.backend.word_format());
-        let words = self.get_leaf(self.spec.leaves().start.max((first_index << level) / LEAF_ROWS));
+        let segment = self.get_segment(level);
         if values.len() == segment.encoded_size() {
-            return segment.unpack_rows(format, words, values);
+            return segment.unpack_rows(self.backend.word_format(), self.find_leaf(level, first_index), values);
         }
-        let (first_column, width) = (coding.get_answer_offset(level) - segment.answer_offset, coding.get_width(level));
-        for (row, value) in (first_index % (LEAF_ROWS >> level).max(1)..).zip(values.chunks_mut(width)) {
-            segment.read_row(format, words, row, first_column, value);
+        for (index, value) in (first_index..).zip(values.chunks_mut(self.spec.coding().get_width(level))) {
+            self.read_value(level, index, 0, value);
         }
+    }
+
+    /// Returns the words of the first leaf that holds the row or node `index`.
+    fn find_leaf(&self, level: u32, index: usize) -> &[Word] {
+        self.get_leaf(self.spec.leaves().start.max((index << level) / LEAF_ROWS))
     }
 
     fn xor_patch_levels(&mut self, patch_levels: &[PatchLevel]) {

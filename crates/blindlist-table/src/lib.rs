@@ -11,6 +11,8 @@ mod batch_hash;
 #[cfg(feature = "builder")]
 mod buffer;
 #[cfg(feature = "builder")]
+mod cell_patch;
+#[cfg(feature = "builder")]
 mod delta;
 mod encoding;
 mod geometry;
@@ -36,6 +38,8 @@ mod table;
 #[cfg(feature = "builder")]
 mod update;
 
+#[cfg(feature = "builder")]
+pub use cell_patch::{CellPatch, StripeReader};
 #[cfg(feature = "builder")]
 pub use delta::{ChangeCounts, Delta, get_max_delta_size};
 pub use encoding::DecodeError;

@@ -32,32 +32,74 @@ pub fn compute_root<'a>(
     rows: impl Iterator<Item = (u32, &'a [u8])>,
     get_stored_value: impl Fn(u32, u32) -> Node,
 ) -> Option<Node> {
-    let id = TreeId { stripe, subtable };
-    let rows = Vec::from_iter(rows);
-    let (mut indices, mut hashes) = (Vec::from_iter(rows.iter().map(|row| row.0)), vec![EMPTY_HASH; rows.len()]);
-    hash_inputs((id, 0), stripe.row_size(), &mut hashes, |position, input| {
-        input.copy_from_slice(rows[position].1);
-        rows[position].0
-    });
+    let (indices, rows): (Vec<_>, Vec<_>) = rows.unzip();
+    let mut paths = PathHashes::from_rows(TreeId { stripe, subtable }, indices, |position, _| rows[position]);
     for level in 1..=geometry.depth() {
-        let mut children = Vec::from_iter(indices.iter().map(|&index| get_parent_index(level, index)).zip(&hashes));
+        paths.ascend_level(level, |index| get_stored_value(level, index), |_, _| {})?;
+    }
+    paths.get_first_hashes().map(|[root]| root)
+}
+
+/// The hashes of some nodes of one level, in `N` versions of a tree that differ only below those nodes.
+pub(crate) struct PathHashes<const N: usize> {
+    id: TreeId,
+    indices: Vec<u32>,
+    hashes: Vec<[Node; N]>,
+}
+
+impl<const N: usize> PathHashes<N> {
+    /// Hashes the rows with the distinct `indices`. `get_row` maps a position in `indices` and a version to the row.
+    pub(crate) fn from_rows<'a>(id: TreeId, indices: Vec<u32>, get_row: impl Fn(usize, usize) -> &'a [u8]) -> Self {
+        let mut hashes = vec![[EMPTY_HASH; N]; indices.len()];
+        hash_inputs((id, 0), id.stripe.row_size(), hashes.as_flattened_mut(), |position, input| {
+            input.copy_from_slice(get_row(position / N, position % N));
+            indices[position / N]
+        });
+        Self { id, indices, hashes }
+    }
+
+    /// Replaces the nodes by their parents at `level`, whose indices and children it passes to `visit_parent` in order.
+    ///
+    /// `get_stored_value` describes version 0. The result is `None` if it contradicts that version's hashes.
+    pub(crate) fn ascend_level(
+        &mut self,
+        level: u32,
+        get_stored_value: impl Fn(u32) -> Node,
+        mut visit_parent: impl FnMut(u32, &[[Node; 2]; N]),
+    ) -> Option<()> {
+        let mut children = Vec::from_iter(self.indices.drain(..).map(|index| get_parent_index(level, index)).zip(0..));
         // The children of a leaf's level form two ascending runs, which a stable sort merges.
-        children.sort_by_key(|child| child.0);
-        let (mut pairs, mut parent_indices) = (Vec::with_capacity(children.len()), Vec::with_capacity(children.len()));
+        children.sort_by_key(|child: &(_, u32)| child.0);
+        let mut pairs = Vec::with_capacity(children.len());
         for family in children.chunk_by(|left, right| left.0.0 == right.0.0) {
-            let ((index, is_right), &hash) = family[0];
-            let sibling = xor_arrays(&hash, &get_stored_value(level, index));
-            if family.get(1).is_some_and(|right| *right.1 != sibling) {
+            let ((index, is_right), position) = family[0];
+            let hashes = &self.hashes[position as usize];
+            let sibling = xor_arrays(&hashes[0], &get_stored_value(index));
+            let siblings = family.get(1).map_or([sibling; N], |right| self.hashes[right.1 as usize]);
+            if siblings[0] != sibling {
                 return None;
             }
-            pairs.push(if is_right { [sibling, hash] } else { [hash, sibling] });
-            parent_indices.push(index);
+            let [left, right] = if is_right { [&siblings, hashes] } else { [hashes, &siblings] };
+            pairs.push(std::array::from_fn(|version| [left[version], right[version]]));
+            visit_parent(index, &pairs[pairs.len() - 1]);
+            self.indices.push(index);
         }
-        indices = parent_indices;
-        hashes.truncate(indices.len());
-        hash_pairs((id, level), &mut hashes, |position| (indices[position], pairs[position]));
+        self.hashes.truncate(pairs.len());
+        hash_pairs((self.id, level), self.hashes.as_flattened_mut(), |position| {
+            (self.indices[position / N], pairs[position / N][position % N])
+        });
+        Some(())
     }
-    hashes.first().copied()
+
+    /// Adds the nodes of `other`, which has the same level.
+    pub(crate) fn append_nodes(&mut self, other: Self) {
+        self.indices.extend(other.indices);
+        self.hashes.extend(other.hashes);
+    }
+
+    pub(crate) fn get_first_hashes(&self) -> Option<[Node; N]> {
+        self.hashes.first().copied()
+    }
 }
 
 /// The hashes of all nodes of one sub-table.

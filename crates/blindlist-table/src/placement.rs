@@ -82,6 +82,11 @@ impl RowSummary {
         })
     }
 
+    /// Returns whether the present edit has written the cell in `column`.
+    pub(crate) fn is_modified(&self, column: usize) -> bool {
+        self.source_codes[column] != Source::UNCHANGED_CODE
+    }
+
     fn count_empty_cells(&self) -> usize {
         self.alternates.iter().filter(|&&alternate| alternate == 0).count()
     }

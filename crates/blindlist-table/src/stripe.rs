@@ -78,10 +78,19 @@ impl Stripe {
             return output.copy_from_slice(row);
         }
         for (output, cell) in output.as_chunks_mut::<CELL_SIZE>().0.iter_mut().zip(row.as_chunks::<RECORD_SIZE>().0) {
-            let chunk_index = self.get_chunk_index(cell[RECORD_HEADER_SIZE - 1]);
-            output[..HEADER_SIZE].copy_from_slice(&cell[OMITTED_SIZE..RECORD_HEADER_SIZE]);
-            output[HEADER_SIZE..].copy_from_slice(&cell[RECORD_HEADER_SIZE + chunk_index * CHUNK_SIZE..][..CHUNK_SIZE]);
+            self.write_cell(cell, output);
         }
+    }
+
+    /// Fills the [`Stripe::cell_size`] bytes of `output` with this stripe's form of `cell`.
+    #[inline]
+    pub(crate) fn write_cell(self, cell: &[u8; RECORD_SIZE], output: &mut [u8]) {
+        if self == Self::WHOLE {
+            return output.copy_from_slice(cell);
+        }
+        let chunk_index = self.get_chunk_index(cell[RECORD_HEADER_SIZE - 1]);
+        output[..HEADER_SIZE].copy_from_slice(&cell[OMITTED_SIZE..RECORD_HEADER_SIZE]);
+        output[HEADER_SIZE..].copy_from_slice(&cell[RECORD_HEADER_SIZE + chunk_index * CHUNK_SIZE..][..CHUNK_SIZE]);
     }
 
     /// Returns the row of a stripe other than [`Self::WHOLE`].

@@ -2,6 +2,7 @@
 
 use std::fmt;
 
+use crate::cell_patch::{CellSource, write_entry};
 use crate::delta::{Delta, Operation, sort_by_hash};
 use crate::encoding::{xor_arrays, xor_into};
 use crate::geometry::{CELLS_PER_ROW, Geometry, LEAF_ROWS, ROW_SIZE, Row, SUBTABLE_COUNT, Seed};
@@ -41,6 +42,8 @@ pub struct TableDiff {
     pub nodes: Vec<NodeDiff>,
     /// The same for each stripe, if the table has stripes.
     pub stripes: Vec<StripeDiff>,
+    /// The encoded [`CellPatch`](crate::CellPatch) from the old table to the new one.
+    pub cells: Vec<u8>,
 }
 
 /// The part of a [`TableDiff`] for one stripe.
@@ -63,10 +66,10 @@ impl TableDiff {
         changes.filter(move |change| change.0 == subtable).map(|change| change.1)
     }
 
-    /// Returns the bytes that the changed rows and nodes take in memory.
+    /// Returns the bytes that the changed rows, nodes and cells take in memory.
     pub fn get_memory_size(&self) -> usize {
         let stripe_sizes = self.stripes.iter().map(|stripe| size_of_val(&*stripe.rows) + size_of_val(&*stripe.nodes));
-        size_of_val(&*self.rows) + size_of_val(&*self.nodes) + stripe_sizes.sum::<usize>()
+        size_of_val(&*self.rows) + size_of_val(&*self.nodes) + stripe_sizes.sum::<usize>() + self.cells.len()
     }
 }
 
@@ -132,7 +135,7 @@ impl Applied {
     pub fn into_diff(self) -> Option<TableDiff> {
         match self.undo {
             Undo::Patch { diff, .. } if self.stripe_count != MAX_STRIPE_COUNT => Some(diff),
-            Undo::Patch { diff, .. } => Some(TableDiff { stripes: diff.stripes, ..TableDiff::default() }),
+            Undo::Patch { diff, .. } => Some(TableDiff { rows: Vec::new(), nodes: Vec::new(), ..diff }),
             Undo::Replace(_) => None,
         }
     }
@@ -221,7 +224,9 @@ impl Table {
     fn patch_in_place(&mut self, delta: &Delta, edits: &[Edit]) -> Result<Undo, TableError> {
         let undo_log = place_edits(&mut self.placement, edits)?;
         let row_count = self.geometry.row_count();
-        let mut rows = parallel::map_items(&undo_log.get_sorted_row_ids(), |&row_id| {
+        let row_ids = undo_log.get_sorted_row_ids();
+        let cells = self.encode_cell_patch(delta, &row_ids);
+        let mut rows = parallel::map_items(&row_ids, |&row_id| {
             let mut row = [0; ROW_SIZE];
             self.write_row(delta, row_id, &self.placement[row_id as usize], &mut row);
             let difference = xor_arrays(&row, &self.rows[row_id as usize]);
@@ -234,7 +239,26 @@ impl Table {
         let mut node_diffs = self.xor_rows(&rows).into_iter();
         let nodes = node_diffs.next().expect("every table has the trees of its whole records");
         let stripes = stripe_rows.into_iter().zip(node_diffs).map(|(rows, nodes)| StripeDiff { rows, nodes }).collect();
-        Ok(Undo::Patch { diff: TableDiff { rows, nodes, stripes }, undo_log, record_count: self.record_count })
+        Ok(Undo::Patch { diff: TableDiff { rows, nodes, stripes, cells }, undo_log, record_count: self.record_count })
+    }
+
+    /// Encodes the cells that the uncommitted edit of `delta` has written in the rows with the ascending `row_ids`.
+    fn encode_cell_patch(&self, delta: &Delta, row_ids: &[u32]) -> Vec<u8> {
+        let mut bytes = Vec::new();
+        for &row_id in row_ids {
+            let summary = &self.placement[row_id as usize];
+            for column in (0..CELLS_PER_ROW).filter(|&column| summary.is_modified(column)) {
+                let cell = get_cell_id(row_id, column);
+                let source = match summary.get_source(cell) {
+                    None => CellSource::Empty,
+                    Some(Source::Cell(source)) => CellSource::Cell(source),
+                    Some(Source::Entry(index)) => CellSource::Record(delta.get_record(index as usize)),
+                };
+                write_entry(&mut bytes, cell, source);
+            }
+        }
+        bytes.shrink_to_fit();
+        bytes
     }
 
     /// Returns the change of `stripe` for each of `row_diffs`, which are not applied yet.
