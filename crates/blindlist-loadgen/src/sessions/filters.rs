@@ -23,6 +23,14 @@ struct SessionState {
     download_end_time: Option<Time>,
 }
 
+impl SessionState {
+    /// Starts the download of the session with `index` unless one runs, and returns whether it has ended.
+    fn advance_download(&mut self, now: Time, index: usize, max_download_time: Duration) -> bool {
+        let share = (index % DOWNLOAD_TIME_COUNT) as f64 / DOWNLOAD_TIME_COUNT as f64;
+        now >= *self.download_end_time.get_or_insert(now + max_download_time.mul_f64(share))
+    }
+}
+
 /// Downloads and verifies each version once for all sessions.
 pub(super) struct FilterInstaller {
     loader: FilterLoader,
@@ -51,9 +59,7 @@ impl FilterInstaller {
                     state.download_end_time = None;
                     continue;
                 }
-                let share = (index % DOWNLOAD_TIME_COUNT) as f64 / DOWNLOAD_TIME_COUNT as f64;
-                let end_time = *state.download_end_time.get_or_insert(now.time + self.max_download_time.mul_f64(share));
-                if status.filter_version.is_some() && now.time < end_time {
+                if status.filter_version.is_some() && !state.advance_download(now.time, index, self.max_download_time) {
                     continue;
                 }
                 // A session discards its prefilter after a restore from a backup, which reuses version numbers.
@@ -81,5 +87,23 @@ impl FilterInstaller {
         if self.filters.len() > MAX_LIVE_VERSIONS {
             self.filters.pop_first();
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn downloads_end_evenly_over_the_maximum_time_and_at_once_without_one() {
+        let count_ended = |states: &mut [SessionState], seconds, max_seconds| {
+            let (now, max_time) = (Time::default() + Duration::from_secs(seconds), Duration::from_secs(max_seconds));
+            let results =
+                states.iter_mut().enumerate().map(|(index, state)| state.advance_download(now, index, max_time));
+            results.filter(|&has_ended| has_ended).count()
+        };
+        let mut states = vec![SessionState::default(); DOWNLOAD_TIME_COUNT];
+        assert_eq!(count_ended(&mut states.clone(), 10, 0), 101);
+        assert_eq!([10, 40, 70, 100].map(|seconds| count_ended(&mut states, seconds, 90)), [1, 34, 68, 101]);
     }
 }
