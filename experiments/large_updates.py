@@ -61,6 +61,7 @@ class Experiment:
         self.loads: list[subprocess.Popen[str]] = []
         self.filter_directory = directory / "filters"
         self.worker_binaries: dict[str, str] = {}
+        self.load_binary: str = options.binary
 
     def count_clients(self, slot_rate: float) -> int:
         return int(slot_rate * self.options.tick_seconds / self.options.slots)
@@ -99,7 +100,7 @@ class Experiment:
         self.roles_by_pid = {node["pid"]: node["role"] for node in status["nodes"] if node["pid"]}
         print(f"start: {time.monotonic() - start:.0f} s")
 
-    def add_load(self, slot_rate: float) -> None:
+    def add_load(self, slot_rate: float, *extra_arguments: object) -> None:
         """Returns once the sessions of another process of `load` are sending."""
         series = self.directory / f"series-{len(self.loads)}.jsonl"
         series.unlink(missing_ok=True)
@@ -109,7 +110,7 @@ class Experiment:
             "--admission-rate 8000 --rate 200 --listed-share 0.01 --updated-share 0 --link-threads 2 --submit-threads 1 "
             f"--ready-share 0.98 --duration-ms 3600000 --sample-interval-ms 1000 --series {series} --seed {len(self.loads)}"
         )
-        arguments = pin_command(self.options.other_cpus, self.options.binary, *command.split())
+        arguments = pin_command(self.options.other_cpus, self.load_binary, *command.split(), *extra_arguments)
         self.loads.append(subprocess.Popen(arguments, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL, text=True))
         while not (series.exists() and series.stat().st_size):
             if self.loads[-1].poll() is not None:
@@ -159,16 +160,16 @@ class Experiment:
         time.sleep(4 * self.options.tick_seconds)
         return capacity
 
-    def write_update(self, index: int) -> Path:
-        """The first update only adds."""
-        generator, path, count = random.Random(index), self.directory / f"update-{index}.jsonl", self.options.changes
+    def write_update(self, index: int, count: int, name: str = "bulk") -> Path:
+        """The first update with each `name` only adds."""
+        generator, path = random.Random(index), self.directory / f"{name}-{index}.jsonl"
         with path.open("w") as file:
             for number in range(count // 2 if index else count):
                 detail = base64.b64encode(generator.randbytes(150)).decode()
-                record = {"url": f"bulk-{index}-{number}.test/", "threat_type": "phishing", "detail": detail}
+                record = {"url": f"{name}-{index}-{number}.test/", "threat_type": "phishing", "detail": detail}
                 print(json.dumps({"op": "upsert"} | record), file=file)
                 if index:
-                    print(json.dumps({"op": "delete", "url": f"bulk-{index - 1}-{number}.test/"}), file=file)
+                    print(json.dumps({"op": "delete", "url": f"{name}-{index - 1}-{number}.test/"}), file=file)
         return path
 
     def record_timeline(self, timeline: list[str], is_finished: threading.Event) -> None:
@@ -219,7 +220,7 @@ def main() -> None:
         estimate = options.capacity or experiment.estimate_capacity()
         try:
             experiment.start_cluster(1.35 * estimate)
-            paths = [experiment.write_update(index) for index in range(UPDATE_COUNT)]
+            paths = [experiment.write_update(index, options.changes) for index in range(UPDATE_COUNT)]
             capacity = options.capacity or experiment.measure_capacity(estimate)
             print(f"capacity: {capacity:.0f} slots/s")
             if not options.load:
