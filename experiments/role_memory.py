@@ -25,7 +25,7 @@ TICK_SECONDS = 5
 def read_bounds(record_count: int, phase: str) -> dict[str, float]:
     options = f"--records {record_count} --stripes {STRIPE_COUNT} --machines 3 --machine-cpus 2 --scan-rate 1"
     bounds = json.loads(run_shell(f"blindlist plan --clients 1000 {options} --json").stdout)["memory_bytes"]
-    return {role: (bounds[role] if role == "worker" else bounds[role][phase]) / 1e6 for role in NODES}
+    return {role: bounds[role][phase] / 1e6 for role in NODES}
 
 
 def measure_memory() -> str:

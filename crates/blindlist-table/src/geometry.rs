@@ -138,6 +138,14 @@ impl From<Geometry> for u64 {
     }
 }
 
+/// Returns whether a change of `row_count` rows in `leaf_count` leaves is large: about 0.4% of the records or more.
+///
+/// A store ends a patch with such a change, and a worker follows its clients across it closely, in spare CPU time.
+pub fn is_large_change(row_count: usize, leaf_count: usize) -> bool {
+    const MIN_LARGE_ROWS_PER_LEAF: usize = 32;
+    row_count >= MIN_LARGE_ROWS_PER_LEAF * leaf_count
+}
+
 /// Returns, for each sub-table, the only row that can hold the record with `hash`.
 pub fn get_candidate_rows(geometry: Geometry, seed: &Seed, hash: &[u8; 32]) -> [u32; SUBTABLE_COUNT] {
     let digest = blake3::keyed_hash(seed, hash);

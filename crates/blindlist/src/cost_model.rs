@@ -67,9 +67,9 @@ pub const PASS_SHARE_OF_TIMEOUT: f64 = 0.5;
 /// Clients choose groups at random, so a group has leases for this many standard deviations above the mean.
 pub const GROUP_SIZE_DEVIATIONS: f64 = 4.0;
 
-/// A worker's peak memory in units of its slices: the table, a second one or a copy, and the overlays and patches of
-/// the live versions.
-pub const WORKER_MEMORY_FACTOR: f64 = 4.0;
+/// What an update of 2% of the records adds to a worker's limit of overlays, in units of its slices: its own overlays,
+/// its download, and the patch file of a rebase.
+pub const WORKER_UPDATE_MEMORY_FACTOR: f64 = 0.4;
 /// The memory of a process beside its tables and sessions.
 pub const PROCESS_BYTES: f64 = 200e6;
 /// An entry of one feed, with a URL of about 50 bytes.

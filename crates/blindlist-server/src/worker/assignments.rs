@@ -56,6 +56,14 @@ impl Assignments {
         versions
     }
 
+    /// Returns whether a store lists `version` as saved.
+    pub fn is_saved(&self, version: VersionId) -> bool {
+        self.iter_sources().any(|Source { assignment, details, .. }| {
+            let mut bases = assignment.patch_bases.iter().chain(&details.previous_bases);
+            assignment.live.contains(&version) || bases.any(|&key| key == version.get_key())
+        })
+    }
+
     /// Returns whether a store serves the patches from `base` to `target`.
     pub fn has_patches(&self, base: VersionId, target: VersionId) -> bool {
         let (base_key, target_key) = (base.get_key(), target.get_key());

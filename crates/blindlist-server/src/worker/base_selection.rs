@@ -1,57 +1,37 @@
-//! Which versions a worker scans without an overlay: the base of each table, and one copy.
+//! Which version is the base of a table, so that its keys are scanned without an overlay.
 //!
-//! The overlay of a large update makes a key 12 to 50% more expensive (journal/large-updates.md). So the two versions
-//! that clients use most, or will use next, each get whole slices while such an update spreads.
+//! A key costs more with each step between its version and the base. The sum over all keys is lowest if the base is the
+//! version of the median key, whatever the sizes of the steps.
 
 use blindlist_protocol::VersionId;
 
 /// Fewer scanned keys than this, such as the frontends' probes of every version, do not count.
 const KEY_COUNT_UNIT: u64 = 1024;
-/// Neither does less than the total divided by this, so that a few late clients do not keep the slices of their version.
-const MIN_SHARE_DIVISOR: u64 = 16;
 
-/// One held version of a table.
+/// One held version of a table that is saved. The files follow the base, and after a restart the worker reports their
+/// version to the stores as saved.
 #[derive(Clone, Copy)]
 pub(super) struct Candidate {
     pub id: VersionId,
     /// The keys that were scanned since the last selection, once for each slice.
     pub key_count: u64,
-    pub has_large_overlay: bool,
-    pub has_copy: bool,
+    pub has_large_difference: bool,
 }
 
-/// The versions to make the base and to copy.
-#[derive(Debug, PartialEq, Eq)]
-pub(super) struct Selection {
-    /// `None` if the base stays.
-    pub base: Option<VersionId>,
-    /// It may have its copy already. Every other copy is dropped.
-    pub copy: Option<VersionId>,
-}
-
-/// Prefers the versions that the most keys have used lately, and then the newest.
+/// Returns the next base among `candidates`, which are in ascending order, unless `base` stays.
 ///
-/// A `base` that is held never moves back, since clients do not. It is not above `saved_number`: the files follow the
-/// base, and after a restart the worker reports their version to the stores as saved.
-pub(super) fn select_versions(candidates: &[Candidate], base: VersionId, saved_number: u64) -> Selection {
-    let min_count = candidates.iter().map(|candidate| candidate.key_count).sum::<u64>() / MIN_SHARE_DIVISOR;
-    let get_use =
-        |candidate: &Candidate| if candidate.key_count < min_count { 0 } else { candidate.key_count / KEY_COUNT_UNIT };
-    let saved = candidates.iter().filter(|candidate| candidate.id.number <= saved_number);
-    let target = saved.map(|candidate| (if candidate.has_copy { 0 } else { get_use(candidate) }, candidate.id)).max();
-    let is_base_held = candidates.iter().any(|candidate| candidate.id == base);
-    let new_base = target.map(|(_, id)| id).filter(|&id| id > base || !is_base_held);
-    // A rebase changes every overlay, so a new copy waits for the next selection.
-    let needs_copy = |candidate: &&Candidate| {
-        candidate.has_large_overlay
-            && (get_use(candidate) > 0 || candidate.id > base)
-            && (candidate.has_copy || new_base.is_none())
-    };
-    let copy = candidates
-        .iter()
-        .filter(needs_copy)
-        .max_by_key(|candidate| (candidate.has_copy && get_use(candidate) > 0, get_use(candidate), candidate.id));
-    Selection { base: new_base, copy: copy.map(|candidate| candidate.id) }
+/// Without keys the newest version counts as the median. A `base` that is held never moves back, since clients do not.
+/// It crosses one large difference at a time, which bounds the patch file that a rebase has in memory.
+pub(super) fn select_base(candidates: &[Candidate], base: VersionId, is_base_held: bool) -> Option<VersionId> {
+    let get_use = |candidate: &Candidate| candidate.key_count / KEY_COUNT_UNIT;
+    let (total_use, mut later_use) = (candidates.iter().map(get_use).sum::<u64>(), 0);
+    let median = candidates.iter().rfind(|candidate| {
+        later_use += get_use(candidate);
+        2 * later_use >= total_use
+    })?;
+    let next_large = candidates.iter().find(|candidate| candidate.id > base && candidate.has_large_difference);
+    let target = median.id.min(next_large.unwrap_or(median).id);
+    (target > base || !is_base_held).then_some(target)
 }
 
 #[cfg(test)]
@@ -59,28 +39,32 @@ mod tests {
     use super::*;
 
     #[test]
-    fn base_and_copy_take_turns_through_large_updates() {
+    fn base_follows_the_median_key_across_one_large_difference_at_a_time() {
         let get_id = |number| VersionId { number, ..VersionId::default() };
-        // The percentages of keys for the versions from 1, the present base and copy, and the expected ones.
-        let cases: [(&[u64], _, _); 8] = [
-            (&[100, 0], (1, None), (None, Some(2))),
-            (&[30, 70], (1, Some(2)), (None, Some(2))),
-            (&[3, 97], (1, Some(2)), (Some(2), Some(2))),
-            (&[3, 97], (2, Some(2)), (None, None)),
-            (&[100, 0, 0], (1, Some(2)), (None, Some(3))),
-            (&[0, 100, 0], (1, Some(2)), (Some(3), Some(2))),
-            (&[0, 0, 100, 0], (3, Some(2)), (None, Some(4))),
-            (&[20, 30, 50], (1, Some(2)), (Some(3), Some(2))),
+        // The percentages of keys for the versions from 1, the base, the first large version, and the expected base.
+        let cases: [(&[u64], _, _, _); 9] = [
+            (&[100, 0], 1, 2, None),
+            (&[55, 45], 1, 2, None),
+            (&[45, 55], 1, 2, Some(2)),
+            (&[40, 15, 45], 1, 4, Some(2)),
+            (&[0, 0, 0, 100], 1, 3, Some(3)),
+            (&[0, 0, 0], 1, 4, Some(3)),
+            (&[100, 0], 2, 3, None),
+            (&[100, 0], 0, 1, Some(1)),
+            (&[100, 0], 5, 1, Some(1)),
         ];
-        for (percents, (base, copy), (expected_base, expected_copy)) in cases {
+        for (percents, base, first_large, expected) in cases {
             let candidates = Vec::from_iter((1..).zip(percents).map(|(number, percent)| Candidate {
                 id: get_id(number),
-                key_count: 10_000 * percent,
-                has_large_overlay: number != base,
-                has_copy: Some(number) == copy,
+                key_count: 10_000 * percent + 100,
+                has_large_difference: number >= first_large,
             }));
-            let expected = Selection { base: expected_base.map(get_id), copy: expected_copy.map(get_id) };
-            assert_eq!(select_versions(&candidates, get_id(base), u64::MAX), expected, "{percents:?}");
+            let is_base_held = (1..=percents.len() as u64).contains(&base);
+            assert_eq!(
+                select_base(&candidates, get_id(base), is_base_held),
+                expected.map(get_id),
+                "{percents:?} base={base}"
+            );
         }
     }
 }

@@ -6,7 +6,6 @@ use std::sync::Arc;
 use blindlist_protocol::Manifest;
 use blindlist_runtime::{Executor, Task, Time};
 
-use super::difference::Difference;
 use super::table::VersionSlices;
 use super::table_files::{LoadResult, StoredTable, TableFiles};
 use crate::disk_stall::{OperationCounts, STALL_TIMEOUT, StallTimer};
@@ -15,8 +14,8 @@ use crate::disk_stall::{OperationCounts, STALL_TIMEOUT, StallTimer};
 pub(super) enum FileContents {
     /// One compressed slice of the base version of `manifest`.
     Slice { manifest: Manifest, slice_index: usize, part: Vec<u8> },
-    /// The `difference` from the version of `stored` to that of `manifest`.
-    Patches { stored: StoredTable, manifest: Manifest, difference: Difference },
+    /// The compressed patch of each slice from the version of `stored` to that of `manifest`.
+    Patches { stored: StoredTable, manifest: Manifest, parts: Vec<Vec<u8>> },
 }
 
 pub(super) struct FileWriter {
@@ -102,8 +101,8 @@ impl FileWriter {
                 Ok((slice_index + 1 == files.formats.count_slices(Some(&manifest)))
                     .then(|| StoredTable::new(manifest.compute_id())))
             }
-            FileContents::Patches { stored, manifest, difference } => {
-                files.save_patches(stored, &manifest, &difference).map(Some)
+            FileContents::Patches { stored, manifest, parts } => {
+                files.save_patches(stored, &manifest, &parts).map(Some)
             }
         }));
     }

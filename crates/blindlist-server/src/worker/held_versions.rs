@@ -1,11 +1,14 @@
 //! The versions in a worker's memory, and which of them it gives up.
 
 use std::cmp::Reverse;
+use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use blindlist_protocol::{MAX_LIVE_VERSIONS, MIN_LIVE_VERSIONS, VersionId, WorkerAssignment};
-use blindlist_runtime::Executor;
+use blindlist_runtime::{Executor, Time};
 
+use super::difference::Difference;
 use super::maintenance::list_tables;
 use super::table::{Table, VersionSlices};
 
@@ -16,6 +19,16 @@ const MAX_POOL_TABLE_COUNT: usize = 2;
 /// The same for a worker of a coded cell, whose table is one slice.
 const MAX_CODED_TABLE_COUNT: usize = MIN_LIVE_VERSIONS + 1;
 
+/// The overlays of a short list may exceed its table, since a few entries change a large share of it.
+const MIN_OVERLAY_SIZE_LIMIT: usize = 64 << 20;
+
+/// Returns the bytes of overlays beyond which a worker whose slices have `table_size` bytes downloads no further patch.
+///
+/// That is room for five updates of 2% of the records, so only the seventh within the clients' follow time waits.
+pub fn get_overlay_size_limit(table_size: usize) -> usize {
+    (table_size / 4 * 3).max(MIN_OVERLAY_SIZE_LIMIT)
+}
+
 /// Drops `value` in a job, because unmapping a slice takes milliseconds that the sending thread cannot spare.
 pub(super) fn drop_in_job(executor: &dyn Executor, value: impl Send + 'static) {
     executor.submit_job(Box::new(move || drop(value)));
@@ -24,13 +37,16 @@ pub(super) fn drop_in_job(executor: &dyn Executor, value: impl Send + 'static) {
 pub(super) struct HeldVersions {
     executor: Arc<dyn Executor>,
     max_table_count: usize,
+    /// The time in which clients leave a version once its successor is held.
+    follow_time: Duration,
     versions: Vec<Arc<VersionSlices>>,
+    insertion_times: BTreeMap<VersionId, Time>,
 }
 
 impl HeldVersions {
-    pub fn new(executor: Arc<dyn Executor>, assignment: WorkerAssignment) -> Self {
+    pub fn new(executor: Arc<dyn Executor>, assignment: WorkerAssignment, follow_time: Duration) -> Self {
         let max_table_count = if assignment.is_pool() { MAX_POOL_TABLE_COUNT } else { MAX_CODED_TABLE_COUNT };
-        Self { executor, max_table_count, versions: Vec::new() }
+        Self { executor, max_table_count, follow_time, versions: Vec::new(), insertion_times: BTreeMap::new() }
     }
 
     /// Returns the versions in ascending order of ID.
@@ -94,11 +110,58 @@ impl HeldVersions {
         tables.into_iter().take(excess_count).for_each(|table| self.drop_table(table));
     }
 
-    pub fn insert_version(&mut self, version: Arc<VersionSlices>) {
+    fn get_overlay_size_limit(&self) -> usize {
+        get_overlay_size_limit(self.versions.iter().map(|held| held.table.format.get_encoded_size()).max().unwrap_or(0))
+    }
+
+    /// Returns the bytes of the steps between the held versions, and with `includes_bases` of those to their bases too.
+    fn get_overlay_size(&self, includes_bases: bool) -> usize {
+        let mut steps = Difference::default();
+        for table in list_tables(&self.versions) {
+            let versions = self.versions.iter().filter(|version| version.has_table(&table));
+            let differences = Vec::from_iter(versions.map(|version| version.get_difference()));
+            for step in differences.iter().flat_map(|difference| &difference.0) {
+                let is_counted = includes_bases || !differences.iter().all(|difference| difference.contains(step));
+                if is_counted && !steps.contains(step) {
+                    steps.0.push(Arc::clone(step));
+                }
+            }
+        }
+        steps.0.iter().map(|step| step.memory_size).sum()
+    }
+
+    pub fn has_room_for_patches(&self) -> bool {
+        self.get_overlay_size(true) <= self.get_overlay_size_limit()
+    }
+
+    /// Drops the oldest version that shares its table, if the overlays leave no room for a newer assigned version.
+    ///
+    /// An assigned version stays until clients have had the time to leave it. A rebase then frees its step.
+    pub fn evict_version(&mut self, now: Time, assigned: &[VersionId]) {
+        let newest_number = self.versions.last().map_or(u64::MAX, |newest| newest.id.number);
+        if assigned.iter().all(|id| id.number <= newest_number)
+            || self.get_overlay_size(false) <= self.get_overlay_size_limit()
+        {
+            return;
+        }
+        let Some(index) = self.versions.windows(2).position(|pair| pair[0].has_table(&pair[1].table)) else { return };
+        let [id, successor] = [index, index + 1].map(|index| self.versions[index].id);
+        if !assigned.contains(&id) || now - self.insertion_times[&successor] >= self.follow_time {
+            tracing::info!(
+                version = id.number,
+                "dropping the version, since its overlays leave no room for a newer one"
+            );
+            drop_in_job(&*self.executor, self.versions.remove(index));
+        }
+    }
+
+    pub fn insert_version(&mut self, now: Time, version: Arc<VersionSlices>) {
         match self.versions.binary_search_by_key(&version.id, |held| held.id) {
             Ok(_) => drop_in_job(&*self.executor, version),
             Err(index) => {
                 tracing::info!(version = version.id.number, "holding the version");
+                self.insertion_times.retain(|&id, _| self.versions.iter().any(|held| held.id == id));
+                self.insertion_times.insert(version.id, now);
                 self.versions.insert(index, version);
             }
         }

@@ -5,9 +5,8 @@ use std::time::Duration;
 
 use blindlist_protocol::VersionId;
 use blindlist_runtime::{Executor, Task, Time};
-use blindlist_scan::SliceSpec;
 
-use super::base_selection::{Candidate, select_versions};
+use super::base_selection::{Candidate, select_base};
 use super::file_writer::{FileContents, FileWriter};
 use super::table::{Table, VersionSlices};
 use super::table_files::compress_slice;
@@ -16,7 +15,7 @@ use super::throttle::Throttle;
 
 /// The workers of a cell spread their rebases over this time.
 const REBASE_INTERVAL: Duration = Duration::from_secs(10);
-/// While a version has a large overlay, each worker follows the clients this closely.
+/// While a version has a large difference from its base, each worker follows the clients this closely.
 const LARGE_UPDATE_INTERVAL: Duration = Duration::from_secs(1);
 /// The workers of a cell spread their writes of a new base over this time.
 const SAVE_WINDOW: Duration = Duration::from_secs(45);
@@ -58,8 +57,6 @@ pub(super) struct Maintenance {
     /// The versions that become the bases of their tables next.
     rebase_targets: Vec<VersionId>,
     selection_time: Time,
-    /// The version that has a copy, or gets one next.
-    copy_target: Option<VersionId>,
     /// When the leaf at `scrub_cursor` is due.
     scrub_time: Time,
     /// Counts the leaves of all slices in turn.
@@ -79,7 +76,6 @@ impl Maintenance {
             rebase_time: now + REBASE_INTERVAL.mul_f64(position),
             rebase_targets: Vec::new(),
             selection_time: now,
-            copy_target: None,
             scrub_time: now,
             scrub_cursor: 0,
         }
@@ -98,38 +94,27 @@ impl Maintenance {
         None
     }
 
-    /// Starts the most urgent job, unless one is running. `newest` is the newest saved version among `held`.
-    ///
-    /// `allows_copy` tells whether a version may have a copy, which takes the memory of a second table.
-    pub fn start_job(
-        &mut self,
-        now: Time,
-        held: &[Arc<VersionSlices>],
-        newest: Option<&VersionSlices>,
-        allows_copy: bool,
-    ) {
+    /// Starts the most urgent job, unless one is running. `saved` are the saved versions among `held`, in ascending order.
+    pub fn start_job(&mut self, now: Time, held: &[Arc<VersionSlices>], saved: &[Arc<VersionSlices>]) {
         if self.task.is_some() {
             return;
         }
         let (is_idle, is_stalled) = (self.writer.is_idle(), self.writer.is_stalled(now));
         let is_held = |save: &Save| held.iter().any(|version| version.has_table(&save.table));
-        // A save would delay the rebase that is about to outdate it.
-        let is_base_outdated = newest.is_some_and(VersionSlices::has_large_overlay);
+        let (newest, patch_size) = (saved.last(), self.writer.stored.map_or(0, |stored| stored.patch_size));
+        // A save would delay the rebase that is about to outdate it. It waits until the patch files have the base's size.
+        let is_base_outdated = newest
+            .is_some_and(|newest| newest.has_large_difference() && patch_size < newest.table.format.get_encoded_size());
         if self.save.as_ref().is_some_and(|save| is_stalled || is_base_outdated || !is_held(save)) {
             self.cancel_save();
         }
         let is_urgent = now - self.selection_time >= LARGE_UPDATE_INTERVAL
-            && held.iter().any(|version| version.has_large_overlay());
+            && held.iter().any(|version| version.has_large_difference());
         if self.save.is_none() && (now >= self.rebase_time || is_urgent) {
             while self.rebase_time <= now {
                 self.rebase_time += REBASE_INTERVAL;
             }
-            self.select_targets(now, held, newest.map_or(0, |newest| newest.id.number));
-        }
-        let copy_target = self.copy_target.filter(|_| allows_copy);
-        if held.iter().any(|version| version.has_copy() != (Some(version.id) == copy_target)) {
-            self.task = Some(self.spawn_copy(held, copy_target));
-            return;
+            self.select_targets(now, held, saved);
         }
         if let Some(id) = self.rebase_targets.pop_if(|_| is_idle || is_stalled) {
             self.task = held.iter().find(|version| version.id == id).map(|version| self.spawn_rebase(version));
@@ -146,34 +131,18 @@ impl Maintenance {
         };
     }
 
-    fn select_targets(&mut self, now: Time, held: &[Arc<VersionSlices>], saved_number: u64) {
-        (self.selection_time, self.rebase_targets, self.copy_target) = (now, Vec::new(), None);
-        for table in list_tables(held) {
-            let candidates = held.iter().filter(|version| version.has_table(&table)).map(|version| Candidate {
+    fn select_targets(&mut self, now: Time, held: &[Arc<VersionSlices>], saved: &[Arc<VersionSlices>]) {
+        let select_target = |table: &Arc<Table>| {
+            let candidates = saved.iter().filter(|version| version.has_table(table)).map(|version| Candidate {
                 id: version.id,
                 key_count: version.take_scanned_key_count(),
-                has_large_overlay: version.has_large_overlay(),
-                has_copy: version.has_copy(),
+                has_large_difference: version.has_large_difference(),
             });
-            let selection = select_versions(&Vec::from_iter(candidates), table.get_base().id, saved_number);
-            self.rebase_targets.extend(selection.base);
-            self.copy_target = selection.copy;
-        }
-    }
-
-    /// Drops the copy of every version other than `target`, and then creates that one's.
-    fn spawn_copy(&self, held: &[Arc<VersionSlices>], target: Option<VersionId>) -> JobTask {
-        let (versions, throttle) = (held.to_vec(), Arc::clone(&self.throttle));
-        Task::spawn(&*self.executor, move || {
-            versions.iter().filter(|version| Some(version.id) != target).for_each(|version| version.drop_copy());
-            for version in versions.iter().filter(|version| Some(version.id) == target && !version.has_copy()) {
-                match version.create_copy(&throttle) {
-                    Ok(()) => tracing::info!(version = version.id.number, "copied the version"),
-                    Err(error) => tracing::warn!("version {} is scanned with its overlay: {error}", version.id.number),
-                }
-            }
-            Ok(None)
-        })
+            let base = table.get_base().id;
+            select_base(&Vec::from_iter(candidates), base, held.iter().any(|version| version.id == base))
+        };
+        (self.selection_time, self.rebase_targets) =
+            (now, list_tables(saved).iter().filter_map(select_target).collect());
     }
 
     fn cancel_save(&mut self) {
@@ -182,11 +151,10 @@ impl Maintenance {
     }
 
     fn is_save_due(&mut self, now: Time, table: &Table) -> bool {
-        let slice_size: usize = table.format.specs.iter().map(SliceSpec::encoded_size).sum();
         let is_current = self.writer.stored.is_some_and(|stored| {
             stored.version == table.get_base().id
                 && stored.patch_file_count as f64 <= MIN_PATCH_FILE_LIMIT * (1.0 + self.position)
-                && stored.patch_size <= slice_size / PATCH_SIZE_DIVISOR
+                && stored.patch_size <= table.format.get_encoded_size() / PATCH_SIZE_DIVISOR
         });
         if is_current {
             self.save_time = None;
@@ -219,9 +187,10 @@ impl Maintenance {
             self.writer.stored.filter(|stored| self.writer.is_idle() && stored.version == version.table.get_base().id);
         Task::spawn(&*self.executor, move || {
             let table = Arc::clone(&version.table);
-            let difference = version.rebase_table(&throttle).map_err(|error| Corruption { table, error })?;
+            let parts =
+                version.rebase_table(&throttle, stored.is_some()).map_err(|error| Corruption { table, error })?;
             let target = stored.zip(version.table.get_base().manifest);
-            Ok(target.map(|(stored, manifest)| FileContents::Patches { stored, manifest, difference }))
+            Ok(target.map(|(stored, manifest)| FileContents::Patches { stored, manifest, parts }))
         })
     }
 

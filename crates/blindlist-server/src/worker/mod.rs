@@ -39,6 +39,7 @@ use serde::{Deserialize, Serialize};
 use self::evaluator::Evaluator;
 pub use self::evaluator::EvaluatorCounters;
 use self::file_writer::FileWriter;
+pub use self::held_versions::get_overlay_size_limit;
 use self::slices::SliceSet;
 use self::table_files::TableFiles;
 use self::table_format::TableFormats;

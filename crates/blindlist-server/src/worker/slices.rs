@@ -10,13 +10,12 @@ use blindlist_protocol::messages::{Fetcher, ObjectName};
 use blindlist_protocol::{OperatorSettings, STORE_COUNT, Trust, VersionId, VersionKey};
 use blindlist_runtime::{Executor, Task, Time};
 use blindlist_scan::Slice;
-use blindlist_table::Stripe;
 
 use super::assignments::Assignments;
 use super::file_writer::FileWriter;
 use super::held_versions::{HeldVersions, drop_in_job};
-use super::maintenance::{Corruption, Maintenance, list_tables};
-use super::table::{Table, VersionLabel, VersionSlices};
+use super::maintenance::{Corruption, Maintenance};
+use super::table::{VersionLabel, VersionSlices};
 use super::table_files::LoadResult;
 use super::table_format::TableError;
 use super::throttle::Throttle;
@@ -89,13 +88,15 @@ impl SliceSet {
             let LoadResult { table, error } = source.load_table();
             LoadResult { table, error: seed_error.or(error).or(owner_error) }
         });
+        let rollout_timeout = settings.get_rollout_timeout(trust.link_profile());
+        let follow_time = rollout_timeout + trust.get_link_profiles().get_slowest().get_follow_time();
         Self {
             maintenance: Maintenance::new(writer, throttle, Arc::clone(&executor), position, now),
-            held: HeldVersions::new(Arc::clone(&executor), settings.get_assignment()),
+            held: HeldVersions::new(Arc::clone(&executor), settings.get_assignment(), follow_time),
             executor,
             lane_bytes: [settings.worker_lane_bytes; STORE_COUNT],
             timeout: TIMEOUT_TICKS * settings.control_interval(),
-            rollout_timeout: settings.get_rollout_timeout(trust.link_profile()),
+            rollout_timeout,
             up_to_date_time: None,
             partial: None,
             assignments: Assignments::default(),
@@ -178,12 +179,16 @@ impl SliceSet {
         let (live, assigned) = (self.assignments.get_live_versions(), self.assignments.get_assigned_versions());
         let is_obtainable = |&target: &VersionId| {
             !self.held.contains(target)
-                && (self.select_patches(target).is_some() || self.can_download_table(target, &assigned))
+                && match self.select_patches(target) {
+                    Some(_) => self.held.has_room_for_patches(),
+                    None => self.can_download_table(target, &assigned),
+                }
         };
         if self.is_newest_held() && (self.up_to_date_time.is_some() || !live.iter().any(is_obtainable)) {
             self.up_to_date_time = Some(now);
         }
         self.held.retire_versions(&assigned, self.is_newest_held());
+        self.held.evict_version(now, &assigned);
         if self.build_task.is_none() {
             let complete = self.patch_transfer.fetcher.take_complete();
             match complete.or_else(|| self.slice_transfer.fetcher.take_complete()) {
@@ -191,12 +196,8 @@ impl SliceSet {
                 None => self.select_downloads(now, &assigned),
             }
         }
-        let newest = live.into_iter().find_map(|id| self.held.find_version(id)).cloned();
-        // With whole records, making the copy costs more than the overlay does (journal/large-updates.md).
-        let is_striped = |table: &Table| table.format.find_stripe_index(Stripe::WHOLE).is_none();
-        let tables = list_tables(self.held.as_slice());
-        let allows_copy = self.partial.is_none() && matches!(&tables[..], [table] if is_striped(table));
-        self.maintenance.start_job(now, self.held.as_slice(), newest.as_deref(), allows_copy);
+        let saved = self.held.as_slice().iter().filter(|version| self.assignments.is_saved(version.id));
+        self.maintenance.start_job(now, self.held.as_slice(), &Vec::from_iter(saved.cloned()));
     }
 
     fn is_newest_held(&self) -> bool {
@@ -224,7 +225,7 @@ impl SliceSet {
         let is_slice_stalled = is_stalled(&self.slice_transfer) || self.slice_transfer.fetcher.get_missing_size() == 0;
         if self.patch_transfer.fetcher.get_name().is_none() || is_stalled(&self.patch_transfer) {
             let name = missing.iter().find_map(|&target| self.select_patches(target));
-            self.set_target(now, true, name);
+            self.set_target(now, true, name.filter(|_| self.held.has_room_for_patches()));
         }
         let needs_table =
             |&target: &VersionId| self.select_patches(target).is_none() && self.can_download_table(target, assigned);
@@ -277,7 +278,10 @@ impl SliceSet {
                 let throttle = Arc::clone(&self.maintenance.throttle);
                 Task::spawn(&*self.executor, move || {
                     build_from_object(object, target, |object| {
-                        base.derive_version(object, &throttle).map(BuildResult::Version)
+                        let load_patches = |index, patches: &mut _| {
+                            base.table.format.decompress_patches(&object.parts, index, patches)
+                        };
+                        base.derive_version(object.manifest, &throttle, load_patches).map(BuildResult::Version)
                     })
                     .unwrap_or_else(|error| match base.table.verify_all_leaves() {
                         Ok(()) => BuildResult::Invalid(name, error),
@@ -307,12 +311,12 @@ impl SliceSet {
             self.add_loaded_table(now, version);
         }
         match Task::take_finished(&mut self.build_task) {
-            Some(BuildResult::Slice(label, slice)) => self.add_slice(*label, *slice),
+            Some(BuildResult::Slice(label, slice)) => self.add_slice(now, *label, *slice),
             Some(BuildResult::Version(version)) => {
                 self.patch_transfer.fetcher.set_target(None);
                 // The table may have been dropped while the job ran.
                 if self.held.has_table(&version.table) {
-                    self.held.insert_version(version);
+                    self.held.insert_version(now, version);
                 } else {
                     drop_in_job(&*self.executor, version);
                 }
@@ -346,21 +350,20 @@ impl SliceSet {
             drop_in_job(&*self.executor, (partial, self.build_task.take()));
             self.set_target(now, false, None);
         }
-        self.held.insert_version(version);
+        self.held.insert_version(now, version);
     }
 
-    fn add_slice(&mut self, label: VersionLabel, slice: Slice) {
+    fn add_slice(&mut self, now: Time, label: VersionLabel, slice: Slice) {
         self.slice_transfer.fetcher.set_target(None);
         let formats = &self.maintenance.writer.files.formats;
         let partial = self.partial.as_mut().expect("the partial table is not replaced while its slice is built");
         partial.slices.push(slice);
         partial.slice_count = formats.count_slices(label.manifest.as_ref());
         if let Some(complete) = self.partial.take_if(|partial| partial.slices.len() == partial.slice_count) {
-            self.held.insert_version(VersionSlices::create_table(
-                formats.describe_slices(&complete.slices),
-                label,
-                complete.slices,
-            ));
+            self.held.insert_version(
+                now,
+                VersionSlices::create_table(formats.describe_slices(&complete.slices), label, complete.slices),
+            );
         }
     }
 

@@ -3,18 +3,19 @@
 //! The scan job only reads a [`Table`]. Everything else runs in jobs of one executor, so nothing races a rebase.
 
 use std::collections::BTreeMap;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, RwLock, RwLockReadGuard, Weak};
 
 use blindlist_dpf::Prg;
 use blindlist_protocol::{Manifest, VersionId};
-use blindlist_scan::{Overlay, Scanner, Slice};
+use blindlist_scan::{Overlay, Scanner, Slice, SliceSpec, encode_overlay_patch};
+use blindlist_table::is_large_change;
 
-use super::difference::{Difference, PatchBuffers};
+use super::difference::{Difference, Step};
 use super::table_format::{TableError, TableFormat};
 use super::throttle::Throttle;
 use super::verification::{compute_checksums, verify_leaves, verify_patches};
-use crate::slice_object::SliceObject;
+use crate::slice_object::compress_part;
 
 const LOCK_MESSAGE: &str = "a panic in a job aborts the process";
 
@@ -49,15 +50,31 @@ pub(super) struct VersionSlices {
     pub prg: Prg,
     pub table: Arc<Table>,
     manifest: Option<Manifest>,
-    /// From the table's base to this version.
-    difference: Mutex<Difference>,
-    /// For each slice. A scan reads it, and a rebase replaces it, under the lock of that slice.
-    overlays: Vec<Mutex<Option<Arc<Overlay>>>>,
-    /// For each slice, the base's with the difference applied, which scans prefer. It lasts only while a large update
-    /// spreads, so no scrub covers it. Probes and clients still detect a memory fault.
-    copies: Vec<Mutex<Option<Arc<Slice>>>>,
-    has_copy: AtomicBool,
+    /// For each slice, the steps from the table's base to this version. They differ only during a rebase, which replaces
+    /// each under the lock of its slice.
+    differences: Vec<Mutex<Difference>>,
     scanned_key_count: AtomicU64,
+}
+
+/// One slice of one version. No rebase changes the slice while this exists.
+pub(super) struct SliceView<'a> {
+    slice: RwLockReadGuard<'a, Slice>,
+    slice_index: usize,
+    difference: Difference,
+}
+
+impl SliceView<'_> {
+    pub fn spec(&self) -> SliceSpec {
+        self.slice.spec()
+    }
+
+    /// As [`Slice::read_values`].
+    pub fn read_values(&self, level: u32, first_index: usize, values: &mut [u8]) {
+        self.slice.read_values(level, first_index, values);
+        for overlay in self.difference.list_overlays(self.slice_index) {
+            overlay.xor_values(level, first_index, values);
+        }
+    }
 }
 
 pub(super) fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
@@ -115,26 +132,13 @@ impl Table {
         }
     }
 
-    fn create_overlay(&self, slice_index: usize, patches: &[&[u8]]) -> Result<Option<Arc<Overlay>>, TableError> {
-        let create = || Overlay::new(self.format.backend, self.format.specs[slice_index], patches).map(Arc::new);
-        Ok((!patches.is_empty()).then(create).transpose()?)
-    }
-
-    fn add_version(
-        self: &Arc<Self>,
-        label: VersionLabel,
-        difference: Difference,
-        overlays: Vec<Option<Arc<Overlay>>>,
-    ) -> Arc<VersionSlices> {
+    fn add_version(self: &Arc<Self>, label: VersionLabel, difference: &Difference) -> Arc<VersionSlices> {
         let version = Arc::new(VersionSlices {
             id: label.id,
             prg: Prg::derive(&label.id.digest.0),
             table: Arc::clone(self),
             manifest: label.manifest,
-            difference: Mutex::new(difference),
-            copies: overlays.iter().map(|_| Mutex::default()).collect(),
-            has_copy: AtomicBool::new(false),
-            overlays: overlays.into_iter().map(Mutex::new).collect(),
+            differences: self.slices.iter().map(|_| Mutex::new(difference.clone())).collect(),
             scanned_key_count: AtomicU64::new(0),
         });
         let mut versions = lock(&self.versions);
@@ -153,100 +157,86 @@ impl VersionSlices {
     pub fn create_table(format: TableFormat, label: VersionLabel, slices: Vec<Slice>) -> Arc<Self> {
         let coded_slices = slices.iter().filter(|_| !format.has_whole_rows);
         let checksums = coded_slices.map(|slice| Mutex::new(compute_checksums(slice, slice.spec().leaves()))).collect();
-        let (overlays, slices) = slices.into_iter().map(|slice| (None, RwLock::new(slice))).unzip();
+        let slices = slices.into_iter().map(RwLock::new).collect();
         let table = Table { format, slices, checksums, base: Mutex::new(label.clone()), versions: Mutex::default() };
-        Arc::new(table).add_version(label, Difference::default(), overlays)
+        Arc::new(table).add_version(label, &Difference::default())
     }
 
-    /// Returns the version that the patches in `object` make of this one, after verifying the paths that they change.
-    pub fn derive_version(&self, object: SliceObject<'_>, throttle: &Throttle) -> Result<Arc<Self>, TableError> {
-        let (table, format) = (&self.table, &self.table.format);
-        let change = Difference::from_parts(&object.parts, format.specs.len())?;
-        let difference = lock(&self.difference).combine(&change);
-        let mut buffers = PatchBuffers::new([&difference, &change]);
-        let create_overlay = |slice_index| {
-            if change.is_large(format) {
+    pub fn read_slice(&self, slice_index: usize) -> SliceView<'_> {
+        let slice = self.table.read_slice(slice_index);
+        SliceView { slice, slice_index, difference: lock(&self.differences[slice_index]).clone() }
+    }
+
+    /// Returns the steps from the table's base to this version. During a rebase that is the previous base.
+    pub fn get_difference(&self) -> Difference {
+        lock(self.differences.last().expect("a table has a slice")).clone()
+    }
+
+    /// Returns whether the scan of a pool is slower for this version, so that the base should follow the clients closely.
+    pub fn has_large_difference(&self) -> bool {
+        self.table.format.has_whole_rows && self.get_difference().is_large()
+    }
+
+    /// Returns the version of `manifest`, after verifying the paths that its patches from this version change.
+    ///
+    /// `load_patches` replaces the contents of its buffers with the patches of a slice. It is called in slice order.
+    pub fn derive_version(
+        &self,
+        manifest: Manifest,
+        throttle: &Throttle,
+        mut load_patches: impl FnMut(usize, &mut Vec<Vec<u8>>) -> Result<(), TableError>,
+    ) -> Result<Arc<Self>, TableError> {
+        let (format, mut buffers) = (&self.table.format, Vec::new());
+        let create_overlay = |(slice_index, &spec): (usize, &SliceSpec)| {
+            load_patches(slice_index, &mut buffers)?;
+            let patches = Vec::from_iter(buffers.iter().map(Vec::as_slice));
+            let overlay = Overlay::new(format.backend, spec, &patches)?;
+            if format.has_whole_rows && is_large_change(overlay.count_rows(), spec.leaves().len()) {
                 throttle.wait_for_scan();
             }
-            buffers.load_slice(format, slice_index)?;
-            let (patches, new_patches) = (buffers.get_patches(&difference), buffers.get_patches(&change));
-            let overlay = table.create_overlay(slice_index, &patches)?;
-            format.verify_slice(slice_index, Some(&object.manifest), |root| {
-                verify_patches(&table.read_slice(slice_index), &patches, &new_patches, root)
+            let parent = self.read_slice(slice_index);
+            let read_values = |level, first_index, values: &mut [u8]| {
+                parent.read_values(level, first_index, values);
+                overlay.xor_values(level, first_index, values);
+            };
+            format.verify_slice(slice_index, Some(&manifest), |root| {
+                verify_patches(parent.spec(), read_values, &patches, root)
             })?;
             Ok(overlay)
         };
-        let overlays = (0..format.specs.len()).map(create_overlay).collect::<Result<_, TableError>>()?;
-        Ok(table.add_version(VersionLabel::new(object.manifest), difference, overlays))
+        let overlays = format.specs.iter().enumerate().map(create_overlay).collect::<Result<_, TableError>>()?;
+        let difference = self.get_difference().combine(&Difference(vec![Step::new(overlays)]));
+        Ok(self.table.add_version(VersionLabel::new(manifest), &difference))
     }
 
-    /// Makes this version the base of its table, and returns the difference from the previous base.
+    /// Makes this version the base of its table. With `needs_patches` it returns the compressed patch of each slice.
     ///
     /// Scans wait only while one slice is patched, by all CPUs if the difference is large.
     /// An error means that memory is corrupt and the table unusable.
-    pub fn rebase_table(&self, throttle: &Throttle) -> Result<Difference, TableError> {
-        let (table, format, change) = (&self.table, &self.table.format, lock(&self.difference).clone());
+    pub fn rebase_table(&self, throttle: &Throttle, needs_patches: bool) -> Result<Vec<Vec<u8>>, TableError> {
+        let (table, change, is_large) = (&self.table, self.get_difference(), self.has_large_difference());
         let versions: Vec<_> = lock(&table.versions).iter().filter_map(Weak::upgrade).collect();
-        let differences: Vec<_> = versions.iter().map(|version| lock(&version.difference).combine(&change)).collect();
-        let mut buffers = PatchBuffers::new(differences.iter().chain([&change]));
-        for (slice_index, slice) in table.slices.iter().enumerate() {
-            if change.is_large(format) {
+        let differences: Vec<_> = versions.iter().map(|version| version.get_difference().combine(&change)).collect();
+        let (mut patch, mut parts) = (Vec::new(), Vec::new());
+        for (slice_index, (slice, spec)) in table.slices.iter().zip(&table.format.specs).enumerate() {
+            if is_large {
                 throttle.wait_for_scan();
             }
-            buffers.load_slice(format, slice_index)?;
-            let create_overlay = |difference: &Difference| {
-                // The previous base differs from this version as this version did from it.
-                if difference.0 == change.0 {
-                    return Ok(lock(&self.overlays[slice_index]).clone());
-                }
-                table.create_overlay(slice_index, &buffers.get_patches(difference))
-            };
-            let mut overlays = differences.iter().map(create_overlay).collect::<Result<Vec<_>, _>>()?;
+            encode_overlay_patch(spec, &change.list_overlays(slice_index), &mut patch);
             table.verify_coded_slice(slice_index)?;
             let mut slice = slice.write().expect(LOCK_MESSAGE);
-            slice.apply_patches(&buffers.get_patches(&change))?;
-            for (version, overlay) in versions.iter().zip(&mut overlays) {
-                std::mem::swap(&mut *lock(&version.overlays[slice_index]), overlay);
+            slice.apply_patches(&[&patch])?;
+            for (version, difference) in versions.iter().zip(&differences) {
+                lock(&version.differences[slice_index]).clone_from(difference);
             }
             drop(slice);
             if let Some(checksums) = table.checksums.get(slice_index) {
-                *lock(checksums) =
-                    compute_checksums(&table.read_slice(slice_index), format.specs[slice_index].leaves());
+                *lock(checksums) = compute_checksums(&table.read_slice(slice_index), spec.leaves());
             }
-        }
-        for (version, difference) in versions.iter().zip(differences) {
-            *lock(&version.difference) = difference;
+            parts.extend(needs_patches.then(|| compress_part(|writer| writer.write_all(&patch))));
         }
         *lock(&table.base) = VersionLabel { id: self.id, manifest: self.manifest.clone() };
-        Ok(change)
-    }
-
-    pub fn has_large_overlay(&self) -> bool {
-        lock(&self.difference).is_large(&self.table.format)
-    }
-
-    pub fn has_copy(&self) -> bool {
-        self.has_copy.load(Ordering::Relaxed)
-    }
-
-    /// Gives the version slices of its own. After an error, the slices without a copy keep using their overlays.
-    pub fn create_copy(&self, throttle: &Throttle) -> Result<(), TableError> {
-        self.has_copy.store(true, Ordering::Relaxed);
-        let difference = lock(&self.difference).clone();
-        let mut buffers = PatchBuffers::new([&difference]);
-        for (slice_index, copy) in self.copies.iter().enumerate() {
-            throttle.wait_for_scan();
-            buffers.load_slice(&self.table.format, slice_index)?;
-            let slice = self.table.read_slice(slice_index).with_patches(&buffers.get_patches(&difference))?;
-            *lock(copy) = Some(Arc::new(slice));
-        }
-        Ok(())
-    }
-
-    pub fn drop_copy(&self) {
-        self.has_copy.store(false, Ordering::Relaxed);
-        // The slices are freed outside their locks.
-        drop(Vec::from_iter(self.copies.iter().map(|copy| lock(copy).take())));
+        Ok(parts)
     }
 
     /// Returns the keys that were scanned since the last call, once for each slice.
@@ -274,22 +264,20 @@ impl KeyRun<'_> {
     }
 }
 
-/// Answers the keys of all `runs` in one scan. The versions of a table that have no copy share their passes.
-pub(super) fn scan_slices(scanner: &Scanner, runs: Vec<KeyRun<'_>>) {
-    let mut runs =
-        Vec::from_iter(runs.into_iter().map(|run| (lock(&run.version.copies[run.slice_index]).clone(), run)));
-    runs.sort_by_key(|(copy, run)| (copy.is_some(), run.get_lock_key()));
-    let (mut base_slices, mut overlays) = (BTreeMap::new(), Vec::new());
-    for (_, run) in runs.iter().take_while(|(copy, _)| copy.is_none()) {
+/// Answers the keys of all `runs` in one scan. The versions of a table share their passes.
+pub(super) fn scan_slices(scanner: &Scanner, mut runs: Vec<KeyRun<'_>>) {
+    runs.sort_by_key(KeyRun::get_lock_key);
+    let (mut base_slices, mut differences) = (BTreeMap::new(), Vec::new());
+    for run in &runs {
         base_slices.entry(run.get_lock_key()).or_insert_with(|| run.version.table.read_slice(run.slice_index));
-        overlays.push(lock(&run.version.overlays[run.slice_index]).clone());
+        differences.push(lock(&run.version.differences[run.slice_index]).clone());
     }
-    let scan_runs = runs.iter_mut().enumerate().map(|(index, (copy, run))| {
+    let scan_runs = runs.iter_mut().zip(&differences).map(|(run, difference)| {
         run.version.scanned_key_count.fetch_add(run.answers.len() as u64, Ordering::Relaxed);
         blindlist_scan::KeyRun {
-            slice: copy.as_deref().unwrap_or_else(|| &base_slices[&run.get_lock_key()]),
+            slice: &base_slices[&run.get_lock_key()],
             prg: &run.version.prg,
-            overlays: Vec::from_iter(overlays.get(index).and_then(Option::as_deref)),
+            overlays: difference.list_overlays(run.slice_index),
             keys: run.keys,
             answers: std::mem::take(&mut run.answers),
         }

@@ -16,7 +16,6 @@ use blindlist_runtime::Disk;
 use blindlist_scan::{Slice, SliceSpec, encode_slice};
 use rayon::prelude::*;
 
-use super::difference::{Difference, PatchBuffers};
 use super::owner_file;
 use super::table::{Table, VersionLabel, VersionSlices};
 use super::table_format::{TableError, TableFormat, TableFormats};
@@ -148,14 +147,9 @@ impl TableFiles {
         self.disk.remove_file(SEED_FILE_NAME)
     }
 
-    /// Writes the `difference` from the stored version to the version of `manifest`.
-    pub fn save_patches(
-        &self,
-        stored: StoredTable,
-        manifest: &Manifest,
-        difference: &Difference,
-    ) -> io::Result<StoredTable> {
-        let parts = difference.list_parts();
+    /// Writes the compressed patches from the stored version to the version of `manifest`.
+    pub fn save_patches(&self, stored: StoredTable, manifest: &Manifest, parts: &[Vec<u8>]) -> io::Result<StoredTable> {
+        let parts = Vec::from_iter(parts.iter().map(Vec::as_slice));
         self.save_file(&get_patch_name(stored.version), stored.version, manifest, &parts)?;
         Ok(stored.add_patch_file(manifest.compute_id(), &parts))
     }
@@ -179,16 +173,18 @@ impl TableFiles {
         let (format, mut stored) = (self.formats.describe_slices(&slices), StoredTable::new(label.id));
         // After a restore from a backup the patches can form a cycle, so each file is used once.
         while let Some(name) = names.take(&get_patch_name(label.id)) {
+            // The outer error leaves the slices unchanged, and the inner one does not.
             let result = self.read_object(&name, |object| {
-                Ok((Difference::from_parts(&object.parts, slices.len())?, VersionLabel::new(object.manifest)))
+                let mut patches = Vec::new();
+                let result = slices.iter_mut().enumerate().try_for_each(|(slice_index, slice)| {
+                    format.decompress_patches(&object.parts, slice_index, &mut patches)?;
+                    Ok(slice.apply_patches(&Vec::from_iter(patches.iter().map(Vec::as_slice)))?)
+                });
+                let label = VersionLabel::new(object.manifest);
+                Ok(result.map(|()| (stored.add_patch_file(label.id, &object.parts), label)))
             });
-            let Ok((difference, next_label)) = result.map_err(|error| *patch_error = Some(error)) else { break };
-            let mut buffers = PatchBuffers::new([&difference]);
-            for (slice_index, slice) in slices.iter_mut().enumerate() {
-                buffers.load_slice(&format, slice_index).map_err(io::Error::other)?;
-                slice.apply_patches(&buffers.get_patches(&difference)).map_err(io::Error::other)?;
-            }
-            (stored, label) = (stored.add_patch_file(next_label.id, &difference.list_parts()), next_label);
+            let Ok(result) = result.map_err(|error| *patch_error = Some(error)) else { break };
+            (stored, label) = result.map_err(io::Error::other::<TableError>)?;
         }
         let version = VersionSlices::create_table(format, label, slices);
         // `load_base` has verified each slice against the manifest, if it has one.

@@ -10,7 +10,7 @@ use lz4_flex::frame::FrameDecoder;
 
 use super::verification::verify_leaves;
 use crate::list_slice_specs;
-use crate::slice_object::SliceObject;
+use crate::slice_object::{SliceObject, decompress_part};
 
 /// Why slices or patches cannot be used.
 #[derive(Debug, thiserror::Error)]
@@ -103,6 +103,27 @@ pub(super) struct TableFormat {
 impl TableFormat {
     pub fn get_geometry(&self) -> Geometry {
         self.specs[0].coding().geometry()
+    }
+
+    pub fn get_encoded_size(&self) -> usize {
+        self.specs.iter().map(SliceSpec::encoded_size).sum()
+    }
+
+    /// Replaces `patches` with those that the [`SliceObject::parts`] of some versions have for one slice.
+    pub fn decompress_patches(
+        &self,
+        parts: &[&[u8]],
+        slice_index: usize,
+        patches: &mut Vec<Vec<u8>>,
+    ) -> Result<(), TableError> {
+        if !parts.len().is_multiple_of(self.specs.len()) {
+            return Err(TableError::Malformed);
+        }
+        patches.resize(parts.len() / self.specs.len(), Vec::new());
+        for (step_parts, patch) in parts.chunks(self.specs.len()).zip(patches) {
+            decompress_part(step_parts[slice_index], self.specs[slice_index].max_patch_size(), patch)?;
+        }
+        Ok(())
     }
 
     /// Returns the position of `stripe` among the table's stripes, if it has that one.

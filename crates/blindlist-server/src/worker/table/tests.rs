@@ -11,7 +11,9 @@ use blindlist_scan::{encode_slice, encode_slice_patch};
 use blindlist_table::{Change, NodeDiff, ROW_SIZE, Record, RowDiff, TableDiff, ThreatType};
 
 use super::*;
+use crate::slice_object::SliceObject;
 use crate::worker::file_writer::FileWriter;
+use crate::worker::held_versions::{HeldVersions, get_overlay_size_limit};
 use crate::worker::maintenance::Maintenance;
 use crate::worker::slices::SliceSet;
 use crate::worker::table_files::{StoredTable, TableFiles, compress_slice};
@@ -100,11 +102,10 @@ impl Fixture {
     }
 
     fn derive_version(&self, parent: &VersionSlices, diff: &TableDiff) -> Result<Arc<VersionSlices>, TableError> {
-        let patches = self.format.specs.iter().map(|spec| encode_slice_patch(diff, spec));
-        parent.derive_version(
-            SliceObject::decode(&SliceObject::encode_uncompressed(&self.manifest, patches)).unwrap(),
-            &self.throttle,
-        )
+        parent.derive_version(self.manifest.clone(), &self.throttle, |slice_index, patches| {
+            *patches = vec![encode_slice_patch(diff, &self.format.specs[slice_index])];
+            Ok(())
+        })
     }
 
     fn save_slice(&self, table: &Table, index: usize) -> std::io::Result<()> {
@@ -123,7 +124,7 @@ impl Fixture {
             .save_patches(
                 StoredTable::new(parent.id),
                 &self.manifest,
-                &version.rebase_table(&create_throttle()).unwrap(),
+                &version.rebase_table(&create_throttle(), true).unwrap(),
             )
             .unwrap();
         version
@@ -166,7 +167,7 @@ fn every_version_stays_exact_while_another_thread_rebases_its_table() {
             let diff = fixture.publish_version(addition_count);
             versions.push(fixture.derive_version(versions.last().unwrap(), &diff).unwrap());
             copies.push(fixture.load_slices());
-            versions[versions.len() / 2].rebase_table(&create_throttle()).unwrap();
+            versions[versions.len() / 2].rebase_table(&create_throttle(), true).unwrap();
         }
         let (scanner, coding) = (Scanner::new(1, || ()), fixture.format.specs[0].coding());
         let mut keys = vec![0; 3 * get_key_size(coding.geometry().row_count())];
@@ -188,30 +189,27 @@ fn every_version_stays_exact_while_another_thread_rebases_its_table() {
         };
         std::thread::scope(|scope| {
             let versions = &versions;
-            let rebase = move |&index: &usize| {
-                versions[(index + 1) % 4].create_copy(&create_throttle()).unwrap();
-                versions[index].rebase_table(&create_throttle()).unwrap();
-                versions[(index + 2) % 4].drop_copy();
-            };
+            let rebase = move |&index: &usize| _ = versions[index].rebase_table(&create_throttle(), true).unwrap();
             let thread = scope.spawn(move || [3, 0, 2, 1, 3, 1].iter().cycle().take(24).for_each(rebase));
             while !thread.is_finished() {
                 (0..copies[0].len()).for_each(assert_exact);
             }
         });
         (0..copies[0].len()).for_each(assert_exact);
-        assert_eq!(versions.iter().map(|version| lock(&version.difference).0.len()).collect::<Vec<_>>(), [1, 0, 1, 2]);
+        assert_eq!(versions.iter().map(|version| version.get_difference().0.len()).collect::<Vec<_>>(), [1, 0, 1, 2]);
     }
 }
 
 #[test]
-fn large_update_gets_a_copy_until_the_clients_have_left_the_base() {
+fn base_follows_the_median_client_and_frees_the_steps_behind_it() {
     let mut fixture = Fixture::new(true);
     let mut held = vec![fixture.create_table()];
-    for _ in 0..2 {
-        let diff = fixture.publish_version(2500);
+    for addition_count in [2500, 1, 2500] {
+        let diff = fixture.publish_version(addition_count);
         held.push(fixture.derive_version(held.last().unwrap(), &diff).unwrap());
     }
-    held.remove(1);
+    let first_step = Arc::downgrade(&held[1].get_difference().0[0]);
+    assert!(held[2..].iter().all(|version| version.get_difference().contains(&first_step.upgrade().unwrap())));
     let (executor, mut now) = (Arc::new(InlineExecutor), Time::default());
     let mut maintenance = Maintenance::new(
         FileWriter::new(fixture.files.clone(), Arc::default(), executor.clone()),
@@ -220,23 +218,70 @@ fn large_update_gets_a_copy_until_the_clients_have_left_the_base() {
         1.0,
         now,
     );
-    // Returns the base, and whether the new version has a copy, after three seconds with `key_counts` in each tick.
-    let mut run_ticks = |key_counts: [u64; 2], has_spare_table| {
+    // Returns the base after three seconds with `key_counts` in each tick.
+    let mut run_ticks = |held: &[Arc<VersionSlices>], key_counts: &[u64]| {
         for _ in 0..30 {
             now += Duration::from_millis(100);
             held.iter()
                 .zip(key_counts)
-                .for_each(|(version, count)| _ = version.scanned_key_count.fetch_add(count, Ordering::Relaxed));
+                .for_each(|(version, &count)| _ = version.scanned_key_count.fetch_add(count, Ordering::Relaxed));
             assert!(maintenance.collect_result(now).is_none());
-            maintenance.start_job(now, &held, Some(&held[1]), has_spare_table);
+            maintenance.start_job(now, held, held);
         }
-        (held[0].table.get_base().id.number, held[1].has_copy())
+        held[0].table.get_base().id.number
     };
-    assert_eq!(run_ticks([1000, 0], false), (1, false));
-    assert_eq!(run_ticks([1000, 0], true), (1, true));
-    assert_eq!(run_ticks([300, 700], true), (1, true));
-    assert_eq!(run_ticks([0, 1000], true), (3, false));
+    assert_eq!(run_ticks(&held, &[6000, 4000, 0, 0]), 1);
+    assert_eq!(run_ticks(&held, &[4000, 2000, 1000, 3000]), 2);
+    assert!(first_step.upgrade().is_some());
+    held.remove(0);
+    assert!(first_step.upgrade().is_none());
+    assert_eq!(run_ticks(&held, &[0, 0, 10_000]), 4);
     held[0].table.verify_all_leaves().unwrap();
+    fixture.assert_files_hold_list();
+}
+
+#[test]
+fn overlays_beyond_their_limit_stop_patches_until_clients_have_had_time_to_leave_the_oldest_version() {
+    let (mut fixture, follow_time) = (Fixture::new(true), Duration::from_secs(150));
+    let assignment = fixture.deployment.topologies[0].settings.get_assignment();
+    let mut held = HeldVersions::new(Arc::new(InlineExecutor), assignment, follow_time);
+    held.insert_version(Time(0), fixture.create_table());
+    // A patch is an XOR, so the same one leads to and fro.
+    let (mut other_roots, diff) = (fixture.manifest.roots, fixture.publish_version(2500));
+    while held.has_room_for_patches() {
+        held.insert_version(Time(0), fixture.derive_version(held.as_slice().last().unwrap(), &diff).unwrap());
+        std::mem::swap(&mut fixture.manifest.roots, &mut other_roots);
+        fixture.manifest.number += 1;
+    }
+    let (count, step_size) = (held.as_slice().len(), held.as_slice()[1].get_difference().0[0].memory_size);
+    assert_eq!(count, get_overlay_size_limit(fixture.format.get_encoded_size()) / step_size + 2);
+    let mut assigned = Vec::from_iter(held.as_slice().iter().map(|version| version.id));
+    held.evict_version(Time(0) + follow_time, &assigned);
+    assigned.push(fixture.manifest.compute_id());
+    held.evict_version(Time(0) + follow_time / 2, &assigned);
+    assert_eq!(held.as_slice().len(), count);
+    (0..2).for_each(|_| held.evict_version(Time(0) + follow_time, &assigned));
+    assert_eq!((held.as_slice()[0].id, held.has_room_for_patches()), (assigned[1], false));
+    held.as_slice()[0].rebase_table(&fixture.throttle, false).unwrap();
+    assert!(held.has_room_for_patches());
+    // A version that is not assigned goes at once.
+    held.insert_version(Time(0), fixture.derive_version(held.as_slice().last().unwrap(), &diff).unwrap());
+    held.evict_version(Time(0), &[VersionId { number: 100, ..VersionId::default() }]);
+    assert_eq!(held.as_slice()[0].id, assigned[2]);
+}
+
+/// Releases until 0.3.0 wrote the patches of each version into the file, one after the other.
+#[test]
+fn patch_file_with_several_versions_loads() {
+    let mut fixture = Fixture::new(true);
+    let first = fixture.create_table();
+    fixture.save_table(&first.table);
+    let diffs = [20, 2500, 0].map(|addition_count| fixture.publish_version(addition_count));
+    let patches = diffs.iter().flat_map(|diff| fixture.format.specs.iter().map(|spec| encode_slice_patch(diff, spec)));
+    let object = SliceObject::encode_uncompressed(&fixture.manifest, patches);
+    let parts = Vec::from_iter(SliceObject::decode(&object).unwrap().parts.into_iter().map(Vec::from));
+    fixture.files.save_patches(StoredTable::new(first.id), &fixture.manifest, &parts).unwrap();
+    fixture.assert_files_hold_list();
 }
 
 #[test]
@@ -248,7 +293,7 @@ fn only_large_updates_wait_for_a_scan_that_is_behind_and_at_most_half_a_second_f
         fixture.throttle.record_backlog(Duration::from_millis(backlog_ms));
         let version = fixture.derive_version(&base, &diff).unwrap();
         assert_eq!(SLEEP_TIME.take(), expected, "addition_count={addition_count} backlog_ms={backlog_ms}");
-        version.rebase_table(&fixture.throttle).unwrap();
+        version.rebase_table(&fixture.throttle, true).unwrap();
         assert_eq!(SLEEP_TIME.take(), expected, "addition_count={addition_count} backlog_ms={backlog_ms}");
         version.table.verify_all_leaves().unwrap();
     }
@@ -305,7 +350,7 @@ fn rebase_does_not_hide_a_flipped_bit_of_a_coded_slice() {
     let diff = fixture.publish_version(20);
     let version = fixture.derive_version(&parent, &diff).unwrap();
     parent.table.corrupt_slices(&create_coded_bit_flip(7));
-    assert!(version.rebase_table(&create_throttle()).is_err());
+    assert!(version.rebase_table(&create_throttle(), true).is_err());
 }
 
 fn check_withdrawal_and_reload(fixture: Fixture, create_fault: fn(u32) -> TableDiff) {

@@ -101,7 +101,7 @@ impl Report {
             thread_loads: layout.list_thread_loads().into(),
             machine_send_bytes_per_second: layout.get_machine_send_rate(),
             store_send_bytes_per_second: traffic.store_total,
-            worker_memory_bytes: memory_bytes.worker as usize,
+            worker_memory_bytes: memory_bytes.worker.resize as usize,
             memory_bytes,
             worker_recovery_seconds: slice_size as f64 / worker_lane / RECOVERY_SOURCE_COUNT,
             store_recovery_seconds: generation.max_records as f64 * RECORD_SIZE as f64
@@ -156,11 +156,10 @@ impl Report {
                 format!("a pool of {worker_count} with {spare_count} spare")
             }
         };
-        let (thread_count, megabytes) = (self.worker_threads, self.worker_memory_bytes as f64 / 1e6);
         let member_count = generation.frontends_per_client;
         [
             ("cells", format!("{cell_count}, each on {} machines", self.machines_per_cell)),
-            ("workers per cell", format!("{workers}, {thread_count} threads and at most {megabytes:.0} MB each")),
+            ("workers per cell", format!("{workers}, {} threads each", self.worker_threads)),
             (
                 "frontends per cell",
                 format!("{groups_per_cell} groups of {member_count}, {leases_per_group} leases each"),
