@@ -129,6 +129,13 @@ fn requested_path_adds_expressions_if_decoding_restructures_it() {
     let url =
         CanonicalUrl::parse(b"a.b.c.d.e.f/1/2/3/..%2F..%2F..%2F4/5/6/x%3F/..%2F..%2F..%2F..%2F7/8/9/y?q").unwrap();
     assert_eq!(url.get_expressions().len(), MAX_EXPRESSION_COUNT + 5 * 9);
+    // The canonical form is below `/4/`, and the servers serve directories below `/a/`, `/w/` and `/k/`.
+    let segment = format!("../../../4/5/6/7/%3F/{}k//../w%5Cx/../a/b/c/d/", "../".repeat(5)).replace('/', "%2F");
+    let url = parse_url(&format!("a.b.c.d.e.f.test/1/2/3/{segment}?q#a/b/c/d/e?f"));
+    assert_eq!(
+        url.get_expressions().len(),
+        MAX_EXPRESSION_COUNT + MAX_EXTRA_EXPRESSION_COUNT + MAX_FRAGMENT_EXPRESSION_COUNT
+    );
 }
 
 #[test]
