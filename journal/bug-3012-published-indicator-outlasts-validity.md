@@ -8,6 +8,6 @@
 
 **Fix.** Import gives each entry the latest end of its current indicators. A publication or a first list stores it as an expiring decision, so a feed or a permanent update of that entry outlasts it.
 
-**Tests.** `entry_expires_with_the_last_current_indicator_that_lists_it`, `published_indicator_ends_at_its_valid_until_…`, and the scenario `published_indicator_outlasts_validity`.
+**Tests.** `each_current_indicator_keeps_its_own_end`, `published_indicator_ends_at_its_valid_until_…`, and the scenario `published_indicator_outlasts_validity`.
 
 **Cost.** Such an entry takes five more bytes. An indicator that is not valid yet is still skipped with a warning.

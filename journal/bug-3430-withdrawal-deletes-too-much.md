@@ -6,8 +6,8 @@
 
 **Cause.** The fixes treated the end of one report as a person's decision on the entry.
 
-**Fix.** Only a selected row that calls its URL harmless is such a decision, and it ends no exception. A revocation is skipped again, and an indicator only extends the expiry time of a published record.
+**Fix.** Only a selected row that calls its URL harmless is such a decision, and it ends no exception. A revocation is none.
 
 **Tests.** `revoked_indicator_of_an_update_has_ended_and_is_no_delete`, `unconfirmed_or_filtered_row_of_an_update_is_no_delete`, `indicator_of_an_update_shortens_no_earlier_one`, and the scenarios `withdrawal_ends_exception` and `revocation_hides_other_sources`.
 
-**Cost.** [Bug 3431](bug-3431-update-ends-no-earlier-indicator.md) is open again.
+**Cost.** [Bug 3431](bug-3431-update-ends-no-earlier-indicator.md) was open again until entries stored their indicators.

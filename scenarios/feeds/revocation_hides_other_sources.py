@@ -1,4 +1,3 @@
-# variant: --case=other_indicator
 # variant: --case=later_feed
 # variant: --case=other_indicator
 """PUB3, PUB10: a revoked STIX indicator in `publish --update` unlists a host that another source reports.

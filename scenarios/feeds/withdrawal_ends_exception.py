@@ -1,5 +1,4 @@
 # variant: --case=stix
-# variant: --case=stix
 """PUB10: a `false positive` row in `publish --update` makes its URL `listed`.
 
 The list has v.example, and a published exception for ok.v.example.

@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 pub use self::client::{
     PublishOptions, publish_changes, publish_with_expressions, send_audited_command, send_command, send_publication,
 };
-pub use self::encoding::{decode_expiry_times, encode_expiry_times, read_request};
+pub use self::encoding::{decode_annotations, encode_annotations, read_request};
 
 /// The first line of a publication.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -32,7 +32,7 @@ pub struct RequestHeader {
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub export: bool,
     /// The size of what follows the changes: the encoded metadata of a rollback's version, and otherwise the result of
-    /// [`encode_expiry_times`].
+    /// [`encode_annotations`].
     #[serde(skip_serializing_if = "Option::is_none")]
     pub state_size: Option<u64>,
     /// The only feed that the rollback restores.

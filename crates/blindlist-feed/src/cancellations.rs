@@ -1,11 +1,11 @@
 //! The rules and rows of a file that cancel its other entries.
 
-use std::collections::{BTreeMap, HashMap, HashSet};
-use std::time::SystemTime;
+use std::collections::{HashMap, HashSet};
 
 use crate::entry::Position;
 use crate::error::quote_name;
 use crate::exceptions::StatedException;
+use crate::indicators::{IndicatorVersion, list_superseded_hashes};
 use crate::{ConflictWinner, RefusalReason, SettingHint};
 
 type Hash = [u8; 32];
@@ -37,18 +37,6 @@ impl Ambiguity {
         };
         RefusalReason::ConflictingRows { line, cause, hint }
     }
-}
-
-/// One version of a STIX indicator.
-pub(crate) struct IndicatorVersion {
-    /// The hash of the indicator's `id`, or without one of its text.
-    pub id: Hash,
-    /// Whether the version is revoked, which is final, and its `modified` time. The highest one applies.
-    pub rank: (bool, Option<SystemTime>),
-    /// The entries that it lists.
-    pub hashes: Vec<Hash>,
-    /// Its `valid_until` in Unix seconds, or `u64::MAX`.
-    pub expiry_time: u64,
 }
 
 /// What a file, or a contiguous part of it, states about its other rows.
@@ -112,54 +100,9 @@ impl Cancellations {
     pub fn list_cancelled_hashes(&self) -> HashSet<&Hash> {
         let important_rules: HashSet<_> = self.important_rules.iter().collect();
         let rules = self.ordinary.iter().filter(|hash| !important_rules.contains(hash)).chain(&self.important);
-        rules.chain(self.withdrawals.iter().map(|(hash, _)| hash)).chain(self.list_superseded_hashes()).collect()
+        rules
+            .chain(self.withdrawals.iter().map(|(hash, _)| hash))
+            .chain(list_superseded_hashes(&self.versions))
+            .collect()
     }
-
-    /// Returns the entries that only earlier versions of indicators list.
-    fn list_superseded_hashes(&self) -> HashSet<&Hash> {
-        let (current, earlier) = partition_versions(&self.versions);
-        let mut hashes: HashSet<_> = earlier.into_iter().flat_map(|version| &version.hashes).collect();
-        for hash in current.into_iter().flat_map(|version| &version.hashes) {
-            hashes.remove(hash);
-        }
-        hashes
-    }
-}
-
-/// Returns the highest versions of each indicator, and the others.
-fn partition_versions(versions: &[IndicatorVersion]) -> (Vec<&IndicatorVersion>, Vec<&IndicatorVersion>) {
-    let mut highest_ranks = HashMap::new();
-    for version in versions {
-        let rank = highest_ranks.entry(&version.id).or_insert(version.rank);
-        *rank = version.rank.max(*rank);
-    }
-    versions.iter().partition(|version| version.rank == highest_ranks[&version.id])
-}
-
-/// Returns how often the earlier versions of indicators list each entry.
-pub(crate) fn count_superseded_listings(versions: &[IndicatorVersion]) -> HashMap<&Hash, usize> {
-    let mut counts = HashMap::new();
-    for hash in partition_versions(versions).1.into_iter().flat_map(|version| &version.hashes) {
-        *counts.entry(hash).or_default() += 1;
-    }
-    counts
-}
-
-/// Returns when the last current indicator of each entry ends, if only indicators list it, in ascending hash order.
-/// `count_listings` returns how many rows list an entry.
-pub(crate) fn list_expiry_times(
-    versions: &[IndicatorVersion],
-    count_listings: impl Fn(&Hash) -> usize,
-) -> Vec<(Hash, u64)> {
-    let (current, earlier) = partition_versions(versions);
-    let mut entries = BTreeMap::<&Hash, (usize, u64)>::new();
-    let current = current.into_iter().map(|version| (version, version.expiry_time));
-    for (version, expiry_time) in current.chain(earlier.into_iter().map(|version| (version, 0))) {
-        for hash in &version.hashes {
-            let (count, time) = entries.entry(hash).or_default();
-            (*count, *time) = (*count + 1, expiry_time.max(*time));
-        }
-    }
-    entries.retain(|hash, (count, time)| *time != u64::MAX && (1..=*count).contains(&count_listings(hash)));
-    entries.into_iter().map(|(hash, (_, time))| (*hash, time)).collect()
 }

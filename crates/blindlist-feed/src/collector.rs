@@ -8,11 +8,12 @@ use std::time::SystemTime;
 use rayon::prelude::*;
 
 use crate::background_task::BackgroundTask;
-use crate::cancellations::{Cancellations, IndicatorVersion, count_superseded_listings, list_expiry_times};
+use crate::cancellations::Cancellations;
 use crate::entry::{Entry, Position};
 use crate::entry_buffer::{Counts, EntryBuffer, MAX_ERROR_TEXT_LINKS, RowHashes};
 use crate::entry_set::EntrySet;
 use crate::exceptions::{StatedException, select_exceptions};
+use crate::indicators::{IndicatorVersion, count_superseded_listings, select_indicators};
 use crate::{
     Ending, Exception, FeedFormat, FileSummary, Import, ImportError, ImportMode, ImportOptions, RefusalReason,
     SkipReason, SkippedEntry,
@@ -132,7 +133,8 @@ impl<'a> Collector<'a> {
             let hashes = counts.into_iter().filter(is_withdrawn).map(|(hash, _)| hash).collect();
             self.entries.cancel_entries(&hashes);
         }
-        let expiry_times = list_expiry_times(&self.versions, |hash| self.entries.get_occurrence_count(hash));
+        let versions = std::mem::take(&mut self.versions);
+        let indicators = select_indicators(versions, |hash| self.entries.get_occurrence_count(hash));
         let withdrawn_hashes = self.withdrawn_entries.iter().map(|entry| entry.hash);
         let withdrawn_hashes = withdrawn_hashes.filter(|hash| self.entries.find_entry(hash).is_none()).collect();
         if !self.withdrawn_entries.is_empty() {
@@ -150,7 +152,7 @@ impl<'a> Collector<'a> {
             exceptions,
             next_change_time: self.next_change_time,
             next_start_time: self.next_start_time,
-            expiry_times,
+            indicators,
             is_export: self.is_export,
             expired_hashes: self.expired_hashes,
             withdrawn_hashes,
@@ -255,7 +257,7 @@ impl<Item: Send + Sync + 'static> FileCollector<'_, '_, Item> {
         self.cancellations.remove_superseded_withdrawals();
         let removed_counts = self.entries.cancel_entries(&self.cancellations.list_cancelled_hashes());
         for mut version in self.cancellations.versions.drain(..) {
-            version.hashes.retain(|hash| !removed_counts.contains_key(hash));
+            version.indicator.records.retain(|record| !removed_counts.contains_key(&record.hash));
             self.collector.versions.push(version);
         }
         self.summary.ending.last_entry =

@@ -8,7 +8,7 @@ use blindlist_table::Change;
 use serde::{Deserialize, Serialize};
 
 use crate::error::quote_names;
-use crate::{FeedFormat, SkipReason};
+use crate::{FeedFormat, Indicator, SkipReason};
 
 /// A host or URL that a file exempts from its own wider entries, with an `@@` rule or an allow array.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -73,8 +73,8 @@ pub struct Import {
     pub next_change_time: Option<SystemTime>,
     /// The earliest one at which an indicator starts to be valid.
     pub next_start_time: Option<SystemTime>,
-    /// When each upsert that only indicators with an end list ceases to be valid, in Unix seconds and in ascending hash order.
-    pub expiry_times: Vec<([u8; 32], u64)>,
+    /// The highest version of each STIX indicator, with the records of the upserts that only indicators list.
+    pub indicators: Vec<Indicator>,
     /// Whether a line comes from `export --urls`.
     pub is_export: bool,
     /// The entries of the indicators that have expired or are revoked, in ascending order. Another one may still list them.

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use blindlist_api::publisher_api::{
     AllowResult, Command, PublicationResult, PublishReport, Request, RequestHeader, Response, RollbackResult,
-    SourcesStatus, decode_expiry_times,
+    SourcesStatus, decode_annotations,
 };
 use blindlist_server::RequestMode;
 use blindlist_sources::{
@@ -52,15 +52,12 @@ impl RequestHandler {
                 self.restore_version(header, changes, state, context)
             }
             Request::Publish(header, changes, expressions, state) => {
-                let expiry_times = decode_expiry_times(&state.unwrap_or_default());
-                expiry_times.map_err(|error| Failure::Refused(format!("invalid expiry times: {error}"))).and_then(
-                    |times| {
-                        self.publish_changes(
-                            header,
-                            Contents::new(changes, expressions)?.with_expiry_times(times),
-                            context,
-                        )
-                    },
+                let annotations = decode_annotations(&state.unwrap_or_default())
+                    .map_err(|error| Failure::Refused(format!("invalid annotations: {error}")))?;
+                self.publish_changes(
+                    header,
+                    Contents::new(changes, expressions)?.with_annotations(annotations),
+                    context,
                 )
             }
             Request::Command(command) => self.run_command(command, context),

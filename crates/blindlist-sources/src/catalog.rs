@@ -89,6 +89,8 @@ pub(crate) struct Catalog {
     /// Whether a rollback has restored or removed the exception of each expression, against its sources.
     pub exception_overrides: BTreeMap<String, bool>,
     pub expiry: ExpiryTimes,
+    /// No published indicator ends earlier. It is apart from `expiry`, which release 0.3.0 computes without them.
+    pub next_indicator_time: Option<u64>,
     /// Whether every edit is refused, so that an export stays complete.
     pub is_frozen: bool,
     /// By feed name, the content digest of the file whose delayed changes a rollback has rejected.
@@ -117,6 +119,7 @@ impl Catalog {
             has_replacement: ReservedKey::HasReplacement.read_value(metadata)?,
             has_domain_list: ReservedKey::HasDomainList.read_value(metadata)?,
             expiry: ReservedKey::Expiry.read_value(metadata)?,
+            next_indicator_time: ReservedKey::NextIndicatorTime.read_value(metadata)?,
             is_frozen: ReservedKey::IsFrozen.read_value(metadata)?,
             rejected_files: ReservedKey::RejectedFiles.read_value(metadata)?,
             exceptions: ReservedKey::Exceptions.read_value(metadata)?,
@@ -134,6 +137,7 @@ impl Catalog {
             ReservedKey::HasReplacement.encode_value(&self.has_replacement),
             ReservedKey::HasDomainList.encode_value(&self.has_domain_list),
             ReservedKey::Expiry.encode_value(&self.expiry),
+            ReservedKey::NextIndicatorTime.encode_value(&self.next_indicator_time),
             ReservedKey::IsFrozen.encode_value(&self.is_frozen),
             ReservedKey::RejectedFiles.encode_value(&self.rejected_files),
             encode_feeds(&self.feeds),

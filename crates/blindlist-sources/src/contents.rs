@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use blindlist_feed::Import;
+use blindlist_feed::{Import, Indicator};
 use blindlist_table::{Change, Record};
 use blindlist_url::hash_expression;
 use rayon::prelude::*;
@@ -48,19 +48,34 @@ pub struct Contents {
     /// Distinct, in ascending hash order.
     pub(crate) entries: Vec<StatedEntry>,
     pub(crate) exceptions: BTreeSet<String>,
-    /// When published records end, in Unix seconds and in ascending hash order.
-    pub(crate) expiry_times: Vec<(Hash, u64)>,
-    /// The deletes that end no exception.
-    pub(crate) withdrawn_hashes: BTreeSet<Hash>,
+    pub(crate) annotations: Annotations,
+}
+
+/// What a publication states about the source of its changes.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Annotations {
+    /// An upsert that they list lasts only as long as one of them.
+    pub indicators: Vec<Indicator>,
+    /// The deletes that withdraw a report, and so end no exception.
+    pub withdrawn_hashes: BTreeSet<Hash>,
+}
+
+impl Annotations {
+    /// Moves those of `import`.
+    pub fn take_from(import: &mut Import) -> Self {
+        Self {
+            indicators: std::mem::take(&mut import.indicators),
+            withdrawn_hashes: import.withdrawn_hashes.drain(..).collect(),
+        }
+    }
 }
 
 impl From<Import> for Contents {
-    fn from(import: Import) -> Self {
+    fn from(mut import: Import) -> Self {
         Self {
+            annotations: Annotations::take_from(&mut import),
             entries: import.changes.par_iter().zip(import.expressions).map(convert_change).collect(),
             exceptions: import.exceptions.into_iter().map(|exception| exception.expression.into()).collect(),
-            expiry_times: import.expiry_times,
-            withdrawn_hashes: import.withdrawn_hashes.into_iter().collect(),
         }
     }
 }
@@ -100,12 +115,9 @@ impl Contents {
         Ok(Self { entries, exceptions, ..Self::default() })
     }
 
-    /// Makes the record of each hash of `expiry_times` end at its time, in Unix seconds. [`WITHDRAWAL_TIME`] marks a delete.
-    pub fn with_expiry_times(self, mut expiry_times: Vec<(Hash, u64)>) -> Self {
-        let withdrawals = expiry_times.extract_if(.., |(_, time)| *time == WITHDRAWAL_TIME);
-        let withdrawn_hashes = withdrawals.map(|(hash, _)| hash).collect();
-        expiry_times.par_sort_unstable();
-        Self { expiry_times, withdrawn_hashes, ..self }
+    /// Replaces the annotations.
+    pub fn with_annotations(self, annotations: Annotations) -> Self {
+        Self { annotations, ..self }
     }
 
     /// Returns a digest that depends neither on the format nor on the order of a file.
@@ -118,14 +130,6 @@ impl Contents {
         self.exceptions.iter().for_each(|expression| _ = hasher.update(&hash_expression(expression)));
         hasher.finalize().into()
     }
-}
-
-/// The expiry time of a delete that withdraws a report, and so ends no exception.
-pub const WITHDRAWAL_TIME: u64 = 0;
-
-/// Returns the time of `hash` among the sorted `expiry_times`.
-pub(crate) fn find_expiry_time(expiry_times: &[(Hash, u64)], hash: &Hash) -> Option<u64> {
-    expiry_times.binary_search_by(|(other, _)| other.cmp(hash)).ok().map(|index| expiry_times[index].1)
 }
 
 /// Returns the element of the sorted `entries` that has `hash`.

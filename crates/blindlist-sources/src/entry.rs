@@ -9,6 +9,7 @@ use serde::de::Error;
 use serde::{Deserialize, Deserializer, Serialize};
 
 use crate::catalog::{Catalog, SourceId};
+use crate::indicators::Indicators;
 use crate::reserved_keys::is_reserved_key;
 use crate::statements::{BaseStatement, Decision, Expiry, Origin, Statements};
 use crate::{Hash, SourceError};
@@ -26,6 +27,8 @@ const LISTED_FLAG: u8 = 2;
 const TEMPORARY_FLAG: u8 = 4;
 /// An expiry time follows the expression.
 const EXPIRY_FLAG: u8 = 8;
+/// The last parts are those of [`Decision::encode_with_indicators`].
+const INDICATOR_FLAG: u8 = 16;
 
 /// One feed's record for an entry.
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -107,6 +110,20 @@ impl Decision {
         Ok(Self { base: base.filter(|_| has_base != Some(false)), temporary })
     }
 
+    /// Returns the trailing parts of an entry whose permanent decision is this one, and follows from `indicators`.
+    ///
+    /// Release 0.3.0 reads only the first part, and uses it only after an expiry. So it keeps the record for good, as it
+    /// does that of any published indicator, and drops the other parts if it changes the entry.
+    fn encode_with_indicators(&self, indicators: Indicators, has_expiry: bool) -> Vec<u8> {
+        let value = self.get_base_value().expect("indicators give a record");
+        // Without an expiry the statements have the decision already.
+        let placeholder = RecordValue { threat_type: ThreatType::Other, detail: Box::default() };
+        let placeholder = Self::new(Origin::Update, Some(placeholder));
+        let Self { base, temporary } = if has_expiry { self } else { &placeholder };
+        let base = base.as_ref().expect("both decisions have a record");
+        postcard::to_stdvec(&(base, temporary, indicators.into_parts(value))).expect("a Vec has no size limit")
+    }
+
     /// Returns the record that this decision gives an entry with `listings`. Ends an override with which they agree.
     pub fn derive_value(&mut self, listings: &[Listing<'_>]) -> Option<RecordValue> {
         let best = listings.iter().max_by_key(|listing| get_specificity(listing.threat_type, &listing.detail));
@@ -125,7 +142,7 @@ impl Decision {
     }
 }
 
-/// The start of an entry's metadata value. It exists only if the entry has an expression or an expiry time.
+/// The start of an entry's metadata value. It exists only if the entry has an expression, an expiry time or indicators.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Header<'a> {
     /// Empty if the entry came as a bare hash.
@@ -175,6 +192,10 @@ impl<'a> Header<'a> {
         self.flags & LISTED_FLAG != 0 && !self.expression.is_empty()
     }
 
+    pub fn has_indicators(&self) -> bool {
+        self.flags & INDICATOR_FLAG != 0
+    }
+
     /// Returns `false` only if the entry has no [`Override::Temporary`].
     pub fn may_have_temporary(&self) -> bool {
         self.flags & TEMPORARY_FLAG != 0 || self.flags & EXPRESSION_FLAG == 0
@@ -184,8 +205,8 @@ impl<'a> Header<'a> {
 /// The state of one hash.
 ///
 /// Its metadata value has any [`Header`], the listings and the [`Override`], then the IDs of the feeds whose detail is
-/// that of the record, then the [`Statements`], `is_delete_retained` and [`Expiry::permanent`]. Trailing parts are omitted
-/// if they follow from the table, so the usual entry without a feed has only its header.
+/// that of the record, then the [`Statements`], `is_delete_retained`, [`Expiry::permanent`] and the [`Indicators`].
+/// Trailing parts are omitted if they follow from the table, so the usual entry without a feed has only its header.
 #[derive(Default)]
 pub(crate) struct Entry<'a> {
     pub header: Header<'a>,
@@ -228,8 +249,15 @@ impl<'a> Entry<'a> {
         let mut statements = take_part(&mut value)?
             .unwrap_or_else(|| Statements::infer(kind, listings.is_empty().then_some(default_origin), record.as_ref()));
         statements.is_delete_retained = take_part(&mut value)?.unwrap_or_default();
-        let permanent = Decision::decode_permanent(value)?;
+        let (permanent, indicator_parts) = if header.has_indicators() {
+            let (base, temporary, parts) = postcard::from_bytes(value)?;
+            (Decision { base: Some(base), temporary }, parts)
+        } else {
+            (Decision::decode_permanent(value)?, Default::default())
+        };
         statements.expiry = header.expiry_time.map(|time| Expiry { time, permanent });
+        let permanent_value = statements.get_permanent().get_base_value();
+        statements.indicators = permanent_value.and_then(|value| Indicators::from_parts(indicator_parts, value));
         Ok(Self { header, listings, statements })
     }
 
@@ -238,13 +266,23 @@ impl<'a> Entry<'a> {
         let Header { expression, first_listed, .. } = self.header;
         let (expiry_time, permanent) =
             self.statements.expiry.take().map(|expiry| (expiry.time, expiry.permanent)).unzip();
+        let has_indicators = self.statements.indicators.is_some();
+        let permanent_parts = match self.statements.indicators.take() {
+            Some(indicators) => permanent
+                .as_ref()
+                .unwrap_or(&self.statements.decision)
+                .encode_with_indicators(indicators, permanent.is_some()),
+            None => permanent.unwrap_or_default().encode_permanent(),
+        };
         let flags = HEADER_FLAG
             | EXPRESSION_FLAG
             | if expiry_time.is_some() { EXPIRY_FLAG } else { 0 }
+            | if has_indicators { INDICATOR_FLAG } else { 0 }
             | if record.is_some() { LISTED_FLAG } else { 0 }
             | if self.statements.decision.temporary.is_some() { TEMPORARY_FLAG } else { 0 };
-        let state = self.encode_state(default_origin, record, &permanent.unwrap_or_default());
-        if (expression.is_empty() && expiry_time.is_none()) || (state.is_empty() && record.is_none()) {
+        let state = self.encode_state(default_origin, record, permanent_parts);
+        if (expression.is_empty() && expiry_time.is_none() && !has_indicators) || (state.is_empty() && record.is_none())
+        {
             return state;
         }
         let mut value = postcard::to_stdvec(&(flags, 0u8, first_listed, expression)).expect("a Vec has no size limit");
@@ -259,11 +297,14 @@ impl<'a> Entry<'a> {
         self.listings.iter().map(|listing| SourceId::Feed(listing.feed_id)).chain(base)
     }
 
-    fn encode_state(self, default_origin: Origin, record: Option<&Record>, permanent: &Decision) -> Vec<u8> {
+    fn encode_state(self, default_origin: Origin, record: Option<&Record>, permanent_parts: Vec<u8>) -> Vec<u8> {
         let Self { mut listings, mut statements, .. } = self;
         statements.is_delete_retained &= statements.has_delete();
         let default_origin = listings.is_empty().then_some(default_origin);
-        if listings.is_empty() && statements == Statements::infer(None, default_origin, record) {
+        if listings.is_empty()
+            && permanent_parts.is_empty()
+            && statements == Statements::infer(None, default_origin, record)
+        {
             return Vec::new();
         }
         let detail = record.map(Record::detail).filter(|detail| detail.len() > MAX_REPEATED_DETAIL_SIZE);
@@ -273,7 +314,6 @@ impl<'a> Entry<'a> {
             feed_ids.push(listing.feed_id);
         }
         let kind = statements.get_override();
-        let permanent_parts = permanent.encode_permanent();
         let value = if statements.is_delete_retained || !permanent_parts.is_empty() {
             let value = postcard::to_stdvec(&(listings, kind, feed_ids, &statements, statements.is_delete_retained));
             value.map(|value| [value, permanent_parts].concat())
@@ -307,9 +347,7 @@ impl<'a> Entry<'a> {
 
     /// Returns the record that the entry's sources give it. Ends each temporary override with which the others agree.
     pub fn derive_value(&mut self) -> Option<RecordValue> {
-        if let Some(expiry) = &mut self.statements.expiry {
-            expiry.permanent.derive_value(&self.listings);
-        }
+        self.statements.iter_decisions_mut().skip(1).for_each(|decision| drop(decision.derive_value(&self.listings)));
         self.statements.decision.derive_value(&self.listings)
     }
 }

@@ -22,6 +22,11 @@ impl Catalog {
         self.expiry.next_entry_time = self.expiry.next_entry_time.into_iter().chain(expiry_time).min();
     }
 
+    /// Records that a published indicator ends at `expiry_time`.
+    pub(crate) fn schedule_indicator_expiry(&mut self, expiry_time: Option<u64>) {
+        self.next_indicator_time = self.next_indicator_time.into_iter().chain(expiry_time).min();
+    }
+
     /// Makes `stated` the published exceptions among the expressions that `is_replaced`, until `expiry_time` or for good.
     pub(crate) fn replace_exceptions(
         &mut self,
@@ -61,6 +66,9 @@ impl Catalog {
     }
 }
 
+/// The entries whose indicators have an end, each with its expression and those ends.
+type IndicatorEnds<'a> = [(Hash, &'a str, Vec<u64>)];
+
 impl Sources<'_> {
     /// Returns the entries whose manual statement has an expiry time. It reads every header.
     fn list_expiring_entries(&self) -> Result<Vec<(&Hash, Header<'_>)>, SourceError> {
@@ -79,25 +87,32 @@ impl Sources<'_> {
     /// Returns whether [`end_expired_decisions`](Self::end_expired_decisions) must run.
     pub(crate) fn has_expired_decisions(&self) -> bool {
         let expiry = &self.catalog.expiry;
-        let mut times = expiry.allowlist.values().chain(expiry.exceptions.values()).chain(&expiry.next_entry_time);
-        times.any(|time| *time <= self.unix_seconds)
+        let times = expiry.allowlist.values().chain(expiry.exceptions.values()).chain(&expiry.next_entry_time);
+        times.chain(&self.catalog.next_indicator_time).any(|time| *time <= self.unix_seconds)
     }
 
-    /// Ends the expired records, deletes and exceptions of publications, and the expired URLs of the allowlist. If they
-    /// exceed a limit of the list together, it ends as many as fit, and fails only if that is none.
+    /// Ends the expired records, indicators, deletes and exceptions of publications, and the expired URLs of the allowlist.
+    /// If they exceed a limit of the list together, it ends as many as fit, and fails only if that is none.
     pub(crate) fn end_expired_decisions(&self) -> Result<Update, SourceError> {
         let (expiring_entries, expiry) = (self.list_expiring_entries()?, &self.catalog.expiry);
         let entries =
             expiring_entries.iter().filter_map(|(hash, header)| Some((**hash, header.expression, header.expiry_time?)));
+        let indicator_ends = self.select_indicated_entries(|hash, expression, listings| {
+            let times = listings.iter().map(|listing| listing.expiry_time).filter(|time| *time != u64::MAX);
+            Some((*hash, expression, Vec::from_iter(times))).filter(|(.., times)| !times.is_empty())
+        })?;
+        let indicated =
+            indicator_ends.iter().flat_map(|(hash, text, times)| times.iter().map(|time| (*hash, *text, *time)));
         let allowed = expiry
             .allowlist
             .iter()
             .filter_map(|(hash, time)| Some((*hash, self.catalog.allowlist.get(hash)?.as_str(), *time)));
         let exceptions = expiry.exceptions.iter().map(|(text, time)| (hash_expression(text), text.as_str(), *time));
-        let expired = entries.chain(allowed).chain(exceptions).filter(|(.., time)| *time <= self.unix_seconds);
+        let expired =
+            entries.chain(indicated).chain(allowed).chain(exceptions).filter(|(.., time)| *time <= self.unix_seconds);
         let mut expired = Vec::from_iter(BTreeMap::from_iter(expired.map(|(hash, expression, _)| (hash, expression))));
 
-        let update = self.end_decisions(&expired, &expiring_entries)?;
+        let update = self.end_decisions(&expired, &expiring_entries, &indicator_ends)?;
         let Err(error) = self.check_limits(&update) else { return Ok(update) };
         // The decisions whose end frees or keeps a record go first, and those whose end needs one last.
         expired.sort_by_cached_key(|(hash, _)| {
@@ -107,7 +122,7 @@ impl Sources<'_> {
         let (mut result, mut counts) = (Err(error), 1..expired.len());
         while !counts.is_empty() {
             let count = counts.start.midpoint(counts.end);
-            let update = self.end_decisions(&expired[..count], &expiring_entries)?;
+            let update = self.end_decisions(&expired[..count], &expiring_entries, &indicator_ends)?;
             if self.check_limits(&update).is_ok() {
                 (result, counts.start) = (Ok(update), count + 1);
             } else {
@@ -122,6 +137,7 @@ impl Sources<'_> {
         &self,
         expired: &[(Hash, &str)],
         expiring_entries: &[(&Hash, Header<'_>)],
+        indicator_ends: &IndicatorEnds<'_>,
     ) -> Result<Update, SourceError> {
         let (mut catalog, is_due) = (self.catalog.clone(), |time: &u64| *time <= self.unix_seconds);
         for (hash, expression) in expired {
@@ -138,12 +154,16 @@ impl Sources<'_> {
             .iter()
             .filter_map(|(hash, header)| header.expiry_time.filter(|time| !is_ended(hash, time)));
         catalog.expiry.next_entry_time = times.min();
+        let times =
+            indicator_ends.iter().flat_map(|(hash, _, times)| times.iter().filter(|time| !is_ended(hash, time)));
+        catalog.next_indicator_time = times.min().copied();
         let mut hashes: Vec<_> = selected.iter().chain(catalog.held.keys()).copied().collect();
         hashes.sort_unstable();
         let mut update = self.rewrite_entries(&catalog, &hashes, Scope::Items, |hash, _, entry| {
             if entry.statements.expiry.as_ref().is_some_and(|expiry| is_ended(hash, &expiry.time)) {
                 entry.statements.end_expiring_decision();
             }
+            entry.statements.end_indicators(|listing| is_ended(hash, &listing.expiry_time));
             Effect::Changed
         })?;
         let subjects: Vec<_> = expired.iter().take(MAX_NAMED_EXPRESSIONS).map(|(_, text)| (*text).to_owned()).collect();

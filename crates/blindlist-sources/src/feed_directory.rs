@@ -298,6 +298,8 @@ impl FeedDirectory {
             url_digest: settings.download.as_ref().map(|download| download.url.clone()),
             ..ParsedFile::default()
         };
+        // The file itself has every version of its indicators.
+        import.indicators = Vec::new();
         Ok((parsed, import.into()))
     }
 }

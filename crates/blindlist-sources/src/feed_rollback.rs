@@ -34,10 +34,15 @@ impl<'a> Entry<'a> {
         for other_id in Vec::from_iter(self.listings.iter().chain(&restored.listings).map(|listing| listing.feed_id)) {
             restored.apply_listing(other_id, self.find_listing(other_id).cloned());
         }
-        let (decision, previous) = (self.statements.get_permanent_mut(), restored.statements.get_permanent());
+        let (decision, previous) = (self.statements.get_final_mut(), restored.statements.get_final_mut());
         let is_replaced = has_replacement && previous.get_record_origin() == Some(Origin::Unattributed);
         if decision.get_manual_base() == previous.get_manual_base() && decision.temporary.is_none() && !is_replaced {
             decision.clone_from(previous);
+            restored.statements.end_indicators(|listing| has_replacement || listing.origin != Origin::Unattributed);
+            if self.statements.indicators.is_none() && restored.statements.indicators.is_some() {
+                self.statements.get_permanent_mut().clone_from(restored.statements.get_permanent());
+                self.statements.indicators = restored.statements.indicators;
+            }
         }
         true
     }
@@ -63,6 +68,7 @@ impl Sources<'_> {
         let mut catalog = self.catalog.clone();
         catalog.removed_feeds.remove(name);
         catalog.rejected_files.remove(name);
+        catalog.schedule_indicator_expiry(target_catalog.next_indicator_time);
         let feed = catalog.feeds.entry(name.to_owned()).or_insert_with(|| self.catalog.create_feed(name));
         (feed.is_rolled_back, feed.hold, feed.entry_count) =
             (true, Some(ROLLBACK_FAULT.to_owned()), entries.len() as u64);

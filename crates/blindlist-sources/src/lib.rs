@@ -29,6 +29,7 @@ mod format_1_record;
 mod fragment_decisions;
 mod freeze;
 mod guard;
+mod indicators;
 mod manual;
 mod migration;
 mod popular_sites;
@@ -46,8 +47,9 @@ use blindlist_feed::{Location, SkipReason, parse_location};
 
 pub use allowlist::{AllowReport, list_exempt_hashes};
 pub use audit::{AuditEvent, AuditNote};
+pub use blindlist_feed::{Indicator, IndicatorRecord};
 pub use catalog::{HeldEntry, HoldCause};
-pub use contents::{Contents, WITHDRAWAL_TIME};
+pub use contents::{Annotations, Contents};
 pub use editor::{EditContext, Failure, IsCurrent, ListEditor, Planner, PublishReport, Query, VersionWriter};
 pub use entry::Override;
 pub use exceptions::create_exception;

@@ -8,9 +8,10 @@ use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
 use crate::catalog::{Catalog, SourceId};
-use crate::contents::{StatedEntry, find_expiry_time, find_stated_entry};
+use crate::contents::{Annotations, StatedEntry, find_stated_entry};
 use crate::entry::{Entry, Header};
 use crate::exceptions::create_exception;
+use crate::indicators::PublishedIndicators;
 use crate::reserved_keys::is_reserved_key;
 use crate::rewrite::{Effect, Resolver, Scope};
 use crate::state::{find_change, get_upsert, is_exception};
@@ -75,7 +76,8 @@ impl Sources<'_> {
         contents: Contents,
         options: &ManualOptions,
     ) -> Result<(Update, Omissions), SourceError> {
-        let Contents { mut entries, exceptions, expiry_times, withdrawn_hashes } = contents;
+        let Contents { mut entries, exceptions, annotations: Annotations { indicators, withdrawn_hashes } } = contents;
+        let indicators = PublishedIndicators::new(indicators);
         if entries.iter().rev().take_while(|entry| is_reserved_key(&entry.hash)).any(|entry| entry.value.is_some()) {
             return Err(SourceError::ReservedHash);
         }
@@ -94,7 +96,8 @@ impl Sources<'_> {
         };
         let mut catalog = self.catalog.clone();
         catalog.replace_exceptions(&exceptions, is_replaced, expiry_time);
-        catalog.schedule_expiry(expiry_times.iter().map(|(_, time)| *time).chain(expiry_time).min());
+        catalog.schedule_expiry(expiry_time);
+        catalog.schedule_indicator_expiry(indicators.get_first_expiry_time(expiry_time));
         if is_replacement {
             add_deletes(&mut entries, self.list_hashes());
             catalog.has_replacement = true;
@@ -102,6 +105,12 @@ impl Sources<'_> {
             add_deletes(&mut entries, self.list_published_hashes(&exceptions)?);
         }
         self.guard_publication(&entries, &blocked_hashes, options)?;
+        // The rewrite visits these entries too, although the update has no change for them.
+        let mut superseded_hashes = if is_replacement { Vec::new() } else { self.list_superseded_hashes(&indicators)? };
+        superseded_hashes.retain(|hash| find_stated_entry(&entries, hash).is_none());
+        if !superseded_hashes.is_empty() {
+            add_deletes(&mut entries, superseded_hashes.clone());
+        }
         let has_feeds = options.has_feed_directory || !catalog.feeds.is_empty();
         let scope = if is_replacement { Scope::AllEntries } else { Scope::Items };
         let rewrite = self.start_rewrite(&catalog, &entries, scope, |hash, stated, entry| {
@@ -110,15 +119,22 @@ impl Sources<'_> {
             }
             let value = stated.first().and_then(|stated| stated.value.clone());
             entry.statements.is_approved |= value.is_some() && !options.hold_popular_sites;
-            // The indicator of an earlier publication may be another one, which this update leaves valid.
-            let earlier_time = entry.statements.get_record_expiry_time().filter(|_| !is_replacement).unwrap_or(0);
-            let stated_time = find_expiry_time(&expiry_times, hash).map(|time| time.max(earlier_time));
-            let expiry_time = stated_time.into_iter().chain(expiry_time).min();
             let is_unchanged = || self.get_record(hash) == value.as_ref().map(|value| value.to_record(hash));
             match options.mode {
-                ManualMode::Update => entry.statements.apply_update(value, expiry_time, has_feeds),
+                ManualMode::Update => {
+                    let is_indicated = value.is_some() && indicators.has_record(hash);
+                    entry.statements.apply_indicators(
+                        hash,
+                        &indicators,
+                        is_indicated.then_some(Origin::Update),
+                        expiry_time,
+                    );
+                    if !is_indicated && superseded_hashes.binary_search(hash).is_err() {
+                        entry.statements.apply_update(value, expiry_time, has_feeds);
+                    }
+                }
                 ManualMode::ReplaceWithExport if is_unchanged() => entry.statements.apply_unchanged_export(),
-                _ => entry.statements.apply_replacement(value, expiry_time, !entry.listings.is_empty()),
+                _ => entry.statements.apply_replacement(hash, value, &indicators, !entry.listings.is_empty()),
             }
             Effect::Changed
         })?;
@@ -185,14 +201,18 @@ pub(crate) fn add_deletes(entries: &mut Vec<StatedEntry>, hashes: Vec<Hash>) {
 /// Returns the first version of a list, which has the entries of `contents` for which `is_included` holds.
 pub fn create_first_list(contents: Contents, mut is_included: impl FnMut(&Hash) -> bool, unix_seconds: u64) -> Update {
     let (mut update, mut catalog) = (Update::default(), Catalog::default());
+    let indicators = PublishedIndicators::new(contents.annotations.indicators);
+    catalog.schedule_indicator_expiry(indicators.get_first_expiry_time(None));
     update.changes.reserve_exact(contents.entries.len() + contents.exceptions.len());
     for stated in contents.entries.into_iter().filter(|stated| is_included(&stated.hash)) {
-        let Some(record) = stated.to_record() else { continue };
         let mut entry = Entry { header: Header::new(&stated.expression), ..Entry::default() };
         entry.header.first_listed = Some(unix_seconds);
-        let expiry_time = find_expiry_time(&contents.expiry_times, &stated.hash);
-        entry.statements.replace_decision(Decision::new(Origin::Unattributed, stated.value), expiry_time);
-        catalog.schedule_expiry(expiry_time);
+        if indicators.has_record(&stated.hash) {
+            entry.statements.apply_indicators(&stated.hash, &indicators, Some(Origin::Unattributed), None);
+        } else {
+            entry.statements.replace_decision(Decision::new(Origin::Unattributed, stated.value), None);
+        }
+        let Some(record) = entry.derive_value().map(|value| value.to_record(&stated.hash)) else { continue };
         let value = entry.encode(Origin::Unattributed, Some(&record));
         if !value.is_empty() {
             write_metadata_entry(&mut update.metadata_changes, &stated.hash, &value);

@@ -221,7 +221,8 @@ impl Sources<'_> {
                 let held = self.catalog.held.get(&hash).map(|held| held.cause.clone());
                 let expiry = &self.catalog.expiry;
                 let expiry_times = expiry.allowlist.get(&hash).into_iter().chain(expiry.exceptions.get(&expression));
-                let expiry_time = expiry_times.copied().chain(header.expiry_time).min();
+                let expiry_time =
+                    expiry_times.copied().chain(header.expiry_time.or(statements.get_indicator_expiry_time())).min();
                 entries.push(EntrySources {
                     expression,
                     is_listed,
@@ -286,7 +287,8 @@ impl Sources<'_> {
                 // Every other entry follows its feeds, which saves a random read of the table for each.
                 let is_overridden = manual_override.is_some() || self.catalog.hides_entry(hash);
                 let is_listed = !is_overridden || self.is_listed(hash);
-                attributed_count += u64::from(is_listed);
+                let is_unattributed = manual_override.is_none() && statements.decision.base.is_some();
+                attributed_count += u64::from(is_listed && !is_unattributed);
                 match manual_override {
                     Some(Override::Manual) if statements.has_manual_record() => counts.manual += 1,
                     Some(Override::Manual) => counts.deleted += 1,

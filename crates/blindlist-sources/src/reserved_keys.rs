@@ -29,6 +29,7 @@ pub(crate) enum ReservedKey {
     Expiry = 16,
     IsFrozen = 17,
     RejectedFiles = 18,
+    NextIndicatorTime = 19,
 }
 
 /// Returns the reserved key with the last byte `index`.

@@ -118,7 +118,11 @@ impl Entry<'_> {
     fn restore_statements(&mut self, restored: Statements) {
         self.statements = Statements { is_delete_retained: self.statements.is_delete_retained, ..restored };
         if !self.listings.is_empty() {
-            self.statements.iter_decisions_mut().for_each(Decision::end_unattributed);
+            // The override of the first list's indicators outlasts them, as that of its other records does.
+            let temporary = self.statements.get_permanent().temporary.clone();
+            self.statements.end_unattributed();
+            let permanent = self.statements.get_permanent_mut();
+            permanent.temporary = temporary.or(permanent.temporary.take());
         }
     }
 }
@@ -196,6 +200,7 @@ impl Sources<'_> {
             catalog.has_replacement = target_catalog.has_replacement;
             catalog.expiry.exceptions.clone_from(&target_catalog.expiry.exceptions);
             catalog.schedule_expiry(target_catalog.expiry.next_entry_time);
+            catalog.schedule_indicator_expiry(target_catalog.next_indicator_time);
             let published = target_catalog.exceptions.get(&SourceId::Publication).cloned().unwrap_or_default();
             catalog.edit_exceptions(SourceId::Publication, |exceptions| *exceptions = published);
         }

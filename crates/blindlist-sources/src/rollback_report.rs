@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use crate::catalog::{Catalog, SourceId};
 use crate::entry::Entry;
 use crate::feed_guard::format_time;
+use crate::indicators::Indicators;
 use crate::provenance::{PUBLICATION_SOURCE, ROLLBACK_SOURCE, ValueCursor};
 use crate::rewrite::Item;
 use crate::state::{get_upsert, is_exception};
@@ -107,9 +108,13 @@ fn describe_decision(decision: &Decision) -> String {
 }
 
 fn describe_statements(statements: &Statements) -> String {
-    let present = describe_decision(&statements.decision);
-    let Some(expiry) = &statements.expiry else { return present };
-    format!("{present} until {}, then {}", format_time(expiry.time), describe_decision(&expiry.permanent))
+    let mut permanent = describe_decision(statements.get_permanent());
+    if let Some(Indicators { listings, hidden }) = &statements.indicators {
+        let end = statements.get_indicator_expiry_time().map_or("their end".to_owned(), format_time);
+        permanent += &format!(" from {} indicators until {end}, then {}", listings.len(), describe_decision(hidden));
+    }
+    let Some(expiry) = &statements.expiry else { return permanent };
+    format!("{} until {}, then {permanent}", describe_decision(&statements.decision), format_time(expiry.time))
 }
 
 fn describe_published_exception(catalog: &Catalog, expression: &str) -> String {
@@ -131,7 +136,8 @@ impl DecisionLog {
     pub fn record_entry(&self, hash: &Hash, items: &[impl Item], before: &Statements, entry: &Entry<'_>) {
         let (url, after) = (entry.header.expression, &entry.statements);
         let url = items.first().filter(|_| url.is_empty()).map_or(url, Item::get_expression);
-        if (&before.decision, &before.expiry) != (&after.decision, &after.expiry) {
+        if (&before.decision, &before.expiry, &before.indicators) != (&after.decision, &after.expiry, &after.indicators)
+        {
             let bases = [before, after].map(|statements| statements.decision.base.as_ref());
             let has_update = bases.into_iter().flatten().any(|base| base.origin == Origin::Update);
             self.record_change((!has_update, *hash), url, || [before, after].map(describe_statements));

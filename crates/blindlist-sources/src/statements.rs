@@ -4,10 +4,12 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::Hash;
 use crate::entry::{Override, RecordValue};
+use crate::indicators::{Indicators, PublishedIndicators};
 
-/// The source of a [`BaseStatement`].
-#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+/// The source of a [`BaseStatement`]. A higher one yields to less.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) enum Origin {
     /// The first list. The statement ends when a feed lists the entry.
     Unattributed,
@@ -48,6 +50,10 @@ impl Decision {
         self.base.as_ref().filter(|base| base.origin != Origin::Unattributed)
     }
 
+    pub fn get_base_value(&self) -> Option<&RecordValue> {
+        self.base.as_ref()?.value.as_ref()
+    }
+
     fn has_base_delete(&self) -> bool {
         self.base.as_ref().is_some_and(|base| base.value.is_none())
     }
@@ -55,14 +61,9 @@ impl Decision {
     pub fn has_record(&self) -> bool {
         self.temporary.as_ref().or(self.base.as_ref().map(|base| &base.value)).is_some_and(Option::is_some)
     }
-
-    /// Ends the statement of the first list.
-    pub fn end_unattributed(&mut self) {
-        self.base.take_if(|base| base.origin == Origin::Unattributed);
-    }
 }
 
-/// The end of a decision of `publish --update --expires-in`, or of a published indicator.
+/// The end of a decision of `publish --update --expires-in`.
 #[derive(Clone, PartialEq, Eq)]
 pub(crate) struct Expiry {
     /// In Unix seconds.
@@ -79,18 +80,21 @@ pub(crate) struct Statements {
     /// Whether the entry, while it is not listed, is exempt from the hold of popular sites.
     pub is_approved: bool,
     /// Whether `allow --remove` has kept the entry's delete, so that a repetition of that command must keep it too.
-    /// It and `expiry` are separate parts of the entry, so that the encoding of the other fields stays the same.
+    /// It and the following are separate parts of the entry, so that the encoding of the other fields stays the same.
     #[serde(skip)]
     pub is_delete_retained: bool,
     #[serde(skip)]
     pub expiry: Option<Expiry>,
+    #[serde(skip)]
+    pub indicators: Option<Indicators>,
 }
 
 impl Statements {
     /// Makes `decision` apply until `expiry_time`, or for good. It replaces any decision that expires, and without
-    /// `expiry_time` also the permanent one.
+    /// `expiry_time` also the permanent one and the indicators.
     pub fn replace_decision(&mut self, decision: Decision, expiry_time: Option<u64>) {
         self.end_expiring_decision();
+        self.indicators.take_if(|_| expiry_time.is_none());
         let permanent = std::mem::replace(&mut self.decision, decision);
         self.expiry = expiry_time.map(|time| Expiry { time, permanent });
     }
@@ -101,9 +105,12 @@ impl Statements {
         }
     }
 
-    /// Returns when the present decision ends, if it lists the entry.
-    pub fn get_record_expiry_time(&self) -> Option<u64> {
-        self.expiry.as_ref().filter(|_| self.decision.has_record()).map(|expiry| expiry.time)
+    /// Ends the statements of the first list.
+    pub fn end_unattributed(&mut self) {
+        self.end_indicators(|listing| listing.origin == Origin::Unattributed);
+        for decision in self.iter_decisions_mut() {
+            decision.base.take_if(|base| base.origin == Origin::Unattributed);
+        }
     }
 
     pub fn get_permanent(&self) -> &Decision {
@@ -114,9 +121,15 @@ impl Statements {
         self.expiry.as_mut().map_or(&mut self.decision, |expiry| &mut expiry.permanent)
     }
 
-    /// Yields the decision that applies now, and any that applies after its expiry.
+    /// Returns the decision that applies after every expiry and indicator.
+    pub fn get_final_mut(&mut self) -> &mut Decision {
+        self.iter_decisions_mut().last().expect("the present decision exists")
+    }
+
+    /// Yields the decision that applies now, and any that apply after an expiry or the indicators.
     pub fn iter_decisions_mut(&mut self) -> impl Iterator<Item = &mut Decision> {
-        [&mut self.decision].into_iter().chain(self.expiry.as_mut().map(|expiry| &mut expiry.permanent))
+        let hidden = self.indicators.as_mut().map(|indicators| &mut indicators.hidden);
+        [&mut self.decision].into_iter().chain(self.expiry.as_mut().map(|expiry| &mut expiry.permanent)).chain(hidden)
     }
 
     pub fn get_override(&self) -> Option<Override> {
@@ -146,9 +159,9 @@ impl Statements {
     /// A rollback or replacement rejects only the reports that existed at its time. So a restored record yields to
     /// every later statement of a feed, and a removal to every later record.
     pub fn apply_feed_change(&mut self, is_withdrawal: bool) {
+        self.end_unattributed();
         for decision in self.iter_decisions_mut() {
             decision.temporary.take_if(|value| value.is_some() || !is_withdrawal);
-            decision.end_unattributed();
         }
     }
 
@@ -164,16 +177,28 @@ impl Statements {
         self.is_delete_retained = false;
     }
 
-    /// Applies a replacement of the whole list, which has `value` for this entry until `expiry_time`. A delete that
-    /// agrees with it stays, and a record of a feed or of an update has no expiry time.
-    pub fn apply_replacement(&mut self, value: Option<RecordValue>, expiry_time: Option<u64>, has_listings: bool) {
+    /// Applies a replacement of the whole list, which has `value` for the entry `hash`. A delete that agrees with it
+    /// stays, and its `indicators` end no record of a feed or of an update.
+    pub fn apply_replacement(
+        &mut self,
+        hash: &Hash,
+        value: Option<RecordValue>,
+        indicators: &PublishedIndicators,
+        has_listings: bool,
+    ) {
+        let mut listings = self.get_indicator_listings().iter();
+        let has_lasting_update =
+            listings.any(|listing| listing.origin == Origin::Update && listing.expiry_time == u64::MAX);
+        self.end_indicators(|_| true);
         if value.is_some() {
             if self.get_permanent().get_record_origin() == Some(Origin::Update) {
                 return self.replace_decision(Decision::new(Origin::Update, value), None);
             }
             self.replace_decision(Decision::default(), None);
-            if !has_listings {
-                self.replace_decision(Decision::new(Origin::Replacement, value), expiry_time);
+            match has_lasting_update.then_some(Origin::Update).or((!has_listings).then_some(Origin::Replacement)) {
+                origin if indicators.has_record(hash) => self.apply_indicators(hash, indicators, origin, None),
+                Some(origin) => self.replace_decision(Decision::new(origin, value), None),
+                None => {}
             }
             return;
         }
@@ -188,17 +213,17 @@ impl Statements {
     /// Applies an export of the list that has the entry's present record, or lacks an entry that is not listed. That
     /// states nothing new, except that a replacement leaves no entry to the first list.
     pub fn apply_unchanged_export(&mut self) {
+        let listings = self.indicators.iter_mut().flat_map(|indicators| &mut indicators.listings);
+        listings.for_each(|listing| listing.origin = listing.origin.max(Origin::Replacement));
         let bases = self.iter_decisions_mut().filter_map(|decision| decision.base.as_mut());
         bases.filter(|base| base.origin == Origin::Unattributed).for_each(|base| base.origin = Origin::Replacement);
     }
 
     /// Applies `feeds reset`. The first list stays unless a feed replaces it.
     pub fn apply_reset(&mut self, has_feeds: bool) {
-        for decision in self.iter_decisions_mut() {
-            decision.temporary = None;
-            if has_feeds {
-                decision.end_unattributed();
-            }
+        self.iter_decisions_mut().for_each(|decision| decision.temporary = None);
+        if has_feeds {
+            self.end_unattributed();
         }
     }
 }

@@ -2,7 +2,7 @@
 
 use std::io::{self, BufRead, Read, Write};
 
-use blindlist_sources::AuditNote;
+use blindlist_sources::{Annotations, AuditNote, Indicator, IndicatorRecord};
 use blindlist_table::{Change, Record, RecordKind};
 use serde::Serialize;
 
@@ -11,6 +11,9 @@ use crate::local_socket::{MAX_LINE_SIZE, read_message, write_message};
 
 /// The code of a deletion. An upsert has its record's code, which is never 0.
 const DELETE_CODE: u8 = 0;
+/// The first byte of each kind of annotation.
+const WITHDRAWAL_TAG: u8 = 0;
+const INDICATOR_TAG: u8 = 1;
 
 /// The first line of a request.
 #[derive(Serialize)]
@@ -49,21 +52,66 @@ pub fn read_request(reader: &mut impl BufRead, max_change_count: u64) -> io::Res
     Ok((Request::Publish(header, changes, expressions, state), note))
 }
 
-/// Encodes when records end: the hash of each, and then its time in Unix seconds (8 bytes, little-endian).
-pub fn encode_expiry_times(expiry_times: &[([u8; 32], u64)]) -> Vec<u8> {
-    expiry_times.iter().flat_map(|(hash, time)| hash.iter().copied().chain(time.to_le_bytes())).collect()
+/// Encodes the bytes that follow the changes of an update or a replacement. `docs/publisher.md` has the format.
+pub fn encode_annotations(annotations: &Annotations) -> Vec<u8> {
+    let mut bytes = Vec::new();
+    for hash in &annotations.withdrawn_hashes {
+        bytes.push(WITHDRAWAL_TAG);
+        bytes.extend(hash);
+    }
+    for Indicator { id, rank, expiry_time, records, ended_hashes } in &annotations.indicators {
+        bytes.push(INDICATOR_TAG);
+        bytes.extend(id);
+        bytes.extend(
+            [*rank, *expiry_time, (records.len() + ended_hashes.len()) as u64].map(u64::to_le_bytes).as_flattened(),
+        );
+        let upserts = records.iter().map(|record| {
+            Change::Upsert(
+                Record::new(record.hash, record.threat_type, &record.detail).expect("import checks the detail"),
+            )
+        });
+        for change in upserts.chain(ended_hashes.iter().copied().map(Change::Delete)) {
+            write_change(&mut bytes, &change).expect("a Vec has no size limit");
+        }
+    }
+    bytes
 }
 
-/// Inverts [`encode_expiry_times`].
-pub fn decode_expiry_times(mut bytes: &[u8]) -> io::Result<Vec<([u8; 32], u64)>> {
-    let mut expiry_times = Vec::new();
+/// Inverts [`encode_annotations`].
+pub fn decode_annotations(mut bytes: &[u8]) -> io::Result<Annotations> {
+    let mut annotations = Annotations::default();
     while !bytes.is_empty() {
-        let (mut hash, mut time) = ([0; 32], [0; 8]);
-        bytes.read_exact(&mut hash)?;
-        bytes.read_exact(&mut time)?;
-        expiry_times.push((hash, u64::from_le_bytes(time)));
+        match read_array(&mut bytes)? {
+            [WITHDRAWAL_TAG] => drop(annotations.withdrawn_hashes.insert(read_array(&mut bytes)?)),
+            [INDICATOR_TAG] => annotations.indicators.push(read_indicator(&mut bytes)?),
+            [tag] => return Err(io::Error::other(format!("unknown tag {tag}"))),
+        }
     }
-    Ok(expiry_times)
+    Ok(annotations)
+}
+
+fn read_indicator(reader: &mut impl Read) -> io::Result<Indicator> {
+    let id = read_array(reader)?;
+    let [rank, expiry_time, change_count] =
+        [read_array(reader)?, read_array(reader)?, read_array(reader)?].map(u64::from_le_bytes);
+    let (mut records, mut ended_hashes) = (Vec::new(), Vec::new());
+    for _ in 0..change_count {
+        match read_change(reader)? {
+            Change::Upsert(record) => records.push(IndicatorRecord {
+                hash: record.hash(),
+                threat_type: record.threat_type().ok_or_else(|| io::Error::other("an indicator has an exception"))?,
+                detail: record.detail().into(),
+            }),
+            Change::Delete(hash) => ended_hashes.push(hash),
+        }
+    }
+    Ok(Indicator { id, rank, expiry_time, records, ended_hashes })
+}
+
+fn read_array<const SIZE: usize>(reader: &mut impl Read) -> io::Result<[u8; SIZE]> {
+    let mut bytes = [0; SIZE];
+    reader.read_exact(&mut bytes)?;
+    Ok(bytes)
 }
 
 fn read_section(reader: &mut impl Read, size: u64) -> io::Result<Vec<u8>> {
@@ -75,9 +123,7 @@ fn read_section(reader: &mut impl Read, size: u64) -> io::Result<Vec<u8>> {
 }
 
 fn read_expression(reader: &mut impl Read) -> io::Result<Box<str>> {
-    let mut size = [0; 4];
-    reader.read_exact(&mut size)?;
-    let size = u32::from_le_bytes(size).into();
+    let size = u32::from_le_bytes(read_array(reader)?).into();
     if size > MAX_LINE_SIZE {
         return Err(io::Error::other(format!("an expression has {size} bytes; the limit is {MAX_LINE_SIZE}")));
     }
@@ -108,9 +154,7 @@ fn write_change(writer: &mut impl Write, change: &Change) -> io::Result<()> {
 }
 
 fn read_change(reader: &mut impl Read) -> io::Result<Change> {
-    let mut prefix = [0; 34];
-    reader.read_exact(&mut prefix)?;
-    let [hash @ .., code, detail_size] = prefix;
+    let [hash @ .., code, detail_size] = read_array::<34>(reader)?;
     let detail = &mut [0; u8::MAX as usize][..detail_size.into()];
     reader.read_exact(detail)?;
     match RecordKind::from_code(code) {
@@ -128,6 +172,17 @@ mod tests {
     use blindlist_table::ThreatType;
 
     use super::*;
+
+    #[test]
+    fn annotations_round_trip_and_a_truncated_one_is_an_error() {
+        let records = vec![IndicatorRecord { hash: [2; 32], threat_type: ThreatType::Malware, detail: "é".into() }];
+        let indicator = Indicator { id: [1; 16], rank: 5, expiry_time: 7, records, ended_hashes: vec![[3; 32]] };
+        let annotations = Annotations { indicators: vec![indicator], withdrawn_hashes: [[4; 32]].into() };
+        let bytes = encode_annotations(&annotations);
+        assert_eq!(decode_annotations(&bytes).unwrap(), annotations);
+        let valid_sizes = (0..bytes.len()).filter(|size| decode_annotations(&bytes[..*size]).is_ok());
+        assert_eq!(Vec::from_iter(valid_sizes), [0, 33]);
+    }
 
     #[test]
     fn request_round_trips_and_every_truncation_is_an_error() {

@@ -8,8 +8,9 @@ use blindlist_url::hash_expression;
 use serde::Deserialize;
 
 use super::table::{is_withdrawal, parse_threat_type};
-use crate::cancellations::IndicatorVersion;
+use crate::entry::Entry;
 use crate::entry_buffer::{EntryBuffer, Fields};
+use crate::indicators::{Indicator, IndicatorRecord, IndicatorVersion};
 use crate::location::{parse_location, trim_padding};
 use crate::{ColumnReport, SkipReason};
 
@@ -77,15 +78,24 @@ pub(super) fn add_object(
     if object.kind != "indicator" {
         return Err(SkipReason::UnsupportedIndicator);
     }
-    let first_index = buffer.entries.len();
+    let (first_index, first_ended_index) = (buffer.entries.len(), buffer.expired_hashes.len());
     let result = exclusion.map_or_else(|| add_indicator(&object, buffer), Err);
-    let end = parse_time(&object.valid_until).ok().flatten().and_then(|end| end.duration_since(UNIX_EPOCH).ok());
-    buffer.cancellations.versions.push(IndicatorVersion {
-        id: hash_expression(object.id.as_deref().unwrap_or(text)),
-        rank: (object.revoked == Some(true), parse_time(&object.modified).ok().flatten()),
-        hashes: buffer.entries[first_index..].iter().map(|entry| entry.hash).collect(),
-        expiry_time: end.map_or(u64::MAX, |end| end.as_secs()),
-    });
+    let read_time = |text| parse_time(text).ok().flatten().and_then(|time| time.duration_since(UNIX_EPOCH).ok());
+    let modified = read_time(&object.modified).unwrap_or_default().as_nanos().min((Indicator::REVOKED_RANK - 1).into());
+    let convert_entry = |entry: &Entry| {
+        Some(IndicatorRecord { hash: entry.hash, threat_type: entry.threat_type?, detail: entry.detail.clone() })
+    };
+    let id_hash = hash_expression(object.id.as_deref().unwrap_or(text));
+    let indicator = Indicator {
+        id: *id_hash.first_chunk().expect("a hash is longer than an IndicatorId"),
+        rank: if object.revoked == Some(true) { Indicator::REVOKED_RANK } else { modified as u64 },
+        expiry_time: read_time(&object.valid_until).map_or(u64::MAX, |end| end.as_secs()),
+        records: buffer.entries[first_index..].iter().filter_map(convert_entry).collect(),
+        ended_hashes: buffer.expired_hashes[first_ended_index..].to_vec(),
+    };
+    let is_effective =
+        result == Err(SkipReason::NotAThreat) || !indicator.records.is_empty() || !indicator.ended_hashes.is_empty();
+    buffer.cancellations.versions.push(IndicatorVersion { indicator, is_effective });
     result
 }
 

@@ -195,7 +195,7 @@ fn highest_version_of_an_indicator_in_any_file_applies_unless_another_source_lis
 }
 
 #[test]
-fn entry_expires_with_the_last_current_indicator_that_lists_it() {
+fn each_current_indicator_keeps_its_own_end() {
     let [july, august] = ["2026-07-01T00:00:00Z", "2026-08-01T00:00:00Z"];
     let objects = [
         create_indicator("two.test", json!({"valid_until": august, "id": "indicator--1"})),
@@ -205,12 +205,20 @@ fn entry_expires_with_the_last_current_indicator_that_lists_it() {
         create_indicator("revised.test", json!({})),
         create_indicator("revised.test", json!({"valid_until": july, "modified": "2026-02-01T00:00:00Z"})),
     ];
-    let mut expected = [("two.test/", august), ("revised.test/", july)].map(|(expression, time)| {
-        (hash_expression(expression), parse_time(time).duration_since(SystemTime::UNIX_EPOCH).unwrap().as_secs())
+    let expected = [
+        ("two.test/", Some(august)),
+        ("two.test/", Some(july)),
+        ("permanent.test/", Some(july)),
+        ("permanent.test/", None),
+        ("revised.test/", Some(july)),
+    ]
+    .map(|(expression, time)| {
+        let time = time.map(|time| parse_time(time).duration_since(SystemTime::UNIX_EPOCH).unwrap().as_secs());
+        (hash_expression(expression), time.unwrap_or(u64::MAX))
     });
-    expected.sort();
     let import = import_at(&objects, parse_time(NOW));
-    assert_eq!((import.expiry_times, import.next_start_time), (expected.into(), None));
+    let ends = import.indicators.iter().map(|indicator| (indicator.records[0].hash, indicator.expiry_time));
+    assert_eq!((Vec::from_iter(ends), import.next_start_time), (expected.into(), None));
 }
 
 #[test]

@@ -1,8 +1,9 @@
 //! The rules of `docs/feeds.md` for the entries of a list with two feeds. It uses no code of the publisher.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 pub const HOST_COUNT: usize = 4;
+pub const INDICATOR_COUNT: usize = 3;
 /// `removal_delay`, in steps of the clock.
 const REMOVAL_DELAY: u32 = 2;
 
@@ -11,8 +12,31 @@ pub type Value = usize;
 /// The value of each host index.
 pub type Contents = BTreeMap<usize, Value>;
 
+/// One version of a STIX indicator.
+#[derive(Clone, Debug)]
+pub struct Indicator {
+    pub modified: u8,
+    pub is_revoked: bool,
+    pub hosts: BTreeSet<usize>,
+    pub value: Value,
+    /// In steps of the clock. With 0 it has expired.
+    pub lifetime: Option<u32>,
+}
+
+impl Indicator {
+    pub fn is_valid(&self) -> bool {
+        !self.is_revoked && self.lifetime != Some(0)
+    }
+}
+
+/// One version for each ID.
+pub type Bundle = BTreeMap<usize, Indicator>;
+
 #[derive(Clone, Debug)]
 pub enum Operation {
+    /// With the lifetime of `--expires-in`.
+    UpdateWithBundle(Bundle, Option<u32>),
+    ReplaceWithBundle(Bundle),
     WriteFeed {
         feed: usize,
         contents: Contents,
@@ -88,10 +112,34 @@ impl Ownership {
     }
 }
 
+/// The command that has published an indicator.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Command {
+    Init,
+    Publish,
+    Update,
+}
+
+/// What one indicator states about one host.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Listing {
+    command: Command,
+    modified: u8,
+    value: Value,
+    /// `u32::MAX` without an end.
+    end_time: u32,
+}
+
+/// By indicator ID.
+type Listings = [Option<Listing>; INDICATOR_COUNT];
+
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Host {
     pub feeds: [Option<Value>; 2],
     permanent: Ownership,
+    listings: Listings,
+    /// It exists while `listings` has any, and hides `permanent`.
+    indicated: Option<Ownership>,
     /// With the time of its end.
     expiring: Option<(u32, Ownership)>,
     /// `u32::MAX` without an expiry.
@@ -102,7 +150,65 @@ pub struct Host {
 
 impl Host {
     fn get_present(&self) -> Ownership {
-        self.expiring.map_or(self.permanent, |(_, ownership)| ownership)
+        self.expiring.map(|(_, ownership)| ownership).or(self.indicated).unwrap_or(self.permanent)
+    }
+
+    /// Ends the listings that meet `is_ended`. The others give the record, as duplicates do.
+    fn end_listings(&mut self, is_ended: impl Fn(usize, &Listing) -> bool) {
+        (0..INDICATOR_COUNT).for_each(|id| _ = self.listings[id].take_if(|listing| is_ended(id, listing)));
+        let value = self.listings.iter().flatten().map(|listing| listing.value).max();
+        let command = self.listings.iter().flatten().map(|listing| listing.command).max();
+        self.indicated = command.zip(value).map(|(command, value)| {
+            let owner = match command {
+                Command::Init => Owner::FirstList(value),
+                Command::Publish => Owner::Publish(value),
+                Command::Update => Owner::Update(Some(value)),
+            };
+            Ownership { owner, ..self.indicated.unwrap_or_default() }
+        });
+    }
+
+    /// "An entry of the first list stays until a feed lists and drops it."
+    fn end_first_list(&mut self) {
+        self.end_listings(|_, listing| listing.command == Command::Init);
+        self.permanent.owner = self.permanent.get_manual_owner();
+    }
+
+    /// Gives this host, which has `index`, the versions of `bundle`. `time` is the present one.
+    fn apply_bundle(&mut self, index: usize, bundle: &Bundle, command: Command, time: u32, lifetime: Option<u32>) {
+        let compute_end = |lifetime: Option<u32>| lifetime.map_or(u32::MAX, |lifetime| time + lifetime);
+        let mut is_listed = false;
+        for (&id, indicator) in bundle {
+            let (&Indicator { modified, value, .. }, earlier) = (indicator, self.listings[id]);
+            let is_named = indicator.hosts.contains(&index);
+            self.listings[id].take_if(|earlier| {
+                indicator.is_revoked || earlier.modified < modified || (earlier.modified == modified && is_named)
+            });
+            if is_named && indicator.is_valid() {
+                let limit = compute_end(lifetime).max(earlier.map_or(0, |earlier| earlier.end_time));
+                let end_time = compute_end(indicator.lifetime).min(limit);
+                self.listings[id].get_or_insert(Listing { command, modified, value, end_time });
+                is_listed = true;
+            }
+        }
+        if is_listed {
+            (self.indicated, self.is_delete_retained) = (None, false);
+            self.expiring.take_if(|(_, ownership)| !ownership.has_own_record());
+        }
+        self.end_listings(|_, _| false);
+    }
+
+    fn replace_with_bundle(&mut self, index: usize, bundle: &Bundle, time: u32) {
+        let indicators = bundle.values().filter(|indicator| indicator.is_valid() && indicator.hosts.contains(&index));
+        let is_pinned = matches!(self.permanent.owner, Owner::Update(Some(_)));
+        self.replace_value(indicators.map(|indicator| indicator.value).max());
+        let command = match self.permanent.owner {
+            Owner::Publish(_) => Command::Publish,
+            Owner::Update(Some(_)) if !is_pinned => Command::Update,
+            _ => return,
+        };
+        self.permanent = Ownership::default();
+        self.apply_bundle(index, bundle, command, time, None);
     }
 
     pub fn get_listed_value(&self) -> Option<Value> {
@@ -115,18 +221,19 @@ impl Host {
     }
 
     /// Returns what a dry run must name if it changes.
-    pub fn get_decisions(&self) -> (Ownership, Option<(u32, Ownership)>) {
-        (self.permanent, self.expiring)
+    pub fn get_decisions(&self) -> (Ownership, Option<(u32, Ownership)>, Listings, Option<Ownership>) {
+        (self.permanent, self.expiring, self.listings, self.indicated)
     }
 
     fn iter_ownerships(&mut self) -> impl Iterator<Item = &mut Ownership> {
-        [&mut self.permanent].into_iter().chain(self.expiring.as_mut().map(|(_, ownership)| ownership))
+        let expiring = self.expiring.as_mut().map(|(_, ownership)| ownership);
+        [&mut self.permanent].into_iter().chain(&mut self.indicated).chain(expiring)
     }
 
     fn set_feed_value(&mut self, feed: usize, value: Option<Value>) {
         if std::mem::replace(&mut self.feeds[feed], value) != value {
+            self.end_first_list();
             for ownership in self.iter_ownerships() {
-                ownership.owner = ownership.get_manual_owner();
                 ownership.overridden.take_if(|overridden| value.is_some() || overridden.is_some());
             }
         }
@@ -134,7 +241,11 @@ impl Host {
 
     fn replace_value(&mut self, value: Option<Value>) {
         self.expiring.take_if(|(_, ownership)| value.is_some() || ownership.owner != Owner::Update(None));
+        let is_lasting = |listing: &Listing| listing.command == Command::Update && listing.end_time == u32::MAX;
+        let has_lasting_update = self.listings.iter().flatten().any(is_lasting);
+        self.end_listings(|_, _| true);
         let owner = match (self.permanent.owner, value) {
+            (_, Some(_)) if has_lasting_update => Owner::Update(value),
             (Owner::Update(previous), _) if previous.is_some() == value.is_some() => Owner::Update(value),
             (_, Some(value)) if self.feeds == [None; 2] => Owner::Publish(value),
             _ => Owner::Feeds,
@@ -148,13 +259,17 @@ impl Host {
         // An entry that `allow` unlists in both versions needs no override, and keeps a removal.
         let needs_override =
             !is_hidden || self.allowed_until.is_none() || (had_removal && !target.get_present().has_own_record());
-        (self.permanent, self.expiring) = (target.permanent, target.expiring);
+        (self.permanent, self.expiring, self.listings, self.indicated) = target.get_decisions();
         for ownership in self.iter_ownerships() {
             if needs_override {
                 ownership.overridden = Some(ownership.get_value(target.feeds).filter(|_| !is_hidden));
             }
-            if feeds != [None; 2] {
-                ownership.owner = ownership.get_manual_owner();
+        }
+        if feeds != [None; 2] {
+            let overridden = self.indicated.and_then(|ownership| ownership.overridden);
+            self.end_first_list();
+            if self.indicated.is_none() {
+                self.permanent.overridden = overridden.or(self.permanent.overridden);
             }
         }
     }
@@ -168,6 +283,10 @@ impl Host {
                 || (matches!(target.permanent.owner, Owner::FirstList(_)) && !has_first_list);
             if !is_decided {
                 self.permanent = target.permanent;
+                target.end_listings(|_, listing| listing.command != Command::Init || !has_first_list);
+                if self.indicated.is_none() {
+                    (self.listings, self.indicated) = (target.listings, target.indicated);
+                }
             }
         }
     }
@@ -177,7 +296,7 @@ impl Host {
             self.is_delete_retained = true;
         } else if !self.is_delete_retained && self.get_present().has_delete() {
             self.expiring.take_if(|(_, ownership)| ownership.owner == Owner::Update(None));
-            if self.expiring.is_none() && self.permanent.owner == Owner::Update(None) {
+            if self.expiring.is_none() && self.indicated.is_none() && self.permanent.owner == Owner::Update(None) {
                 self.permanent.owner = Owner::Feeds;
             }
             self.iter_ownerships().for_each(|ownership| _ = ownership.overridden.take_if(|value| value.is_none()));
@@ -218,7 +337,7 @@ pub struct List {
     pub hosts: [Host; HOST_COUNT],
     pub feeds: [Feed; 2],
     has_first_list: bool,
-    time: u32,
+    pub time: u32,
 }
 
 /// Returns the version that is `distance` before the last of `history`.
@@ -227,9 +346,16 @@ pub fn select_target<T>(history: &[T], distance: usize) -> &T {
 }
 
 impl List {
-    pub fn new(first_list: &Contents) -> Self {
+    /// The first list has both `first_list` and `first_bundle`.
+    pub fn new(first_list: &Contents, first_bundle: &Bundle) -> Self {
         let mut list = Self { has_first_list: true, ..Self::default() };
-        first_list.iter().for_each(|(&host, &value)| list.hosts[host].permanent.owner = Owner::FirstList(value));
+        for (index, host) in list.hosts.iter_mut().enumerate() {
+            host.apply_bundle(index, first_bundle, Command::Init, 0, None);
+            if let Some(&value) = first_list.get(&index) {
+                host.permanent.owner = Owner::FirstList(value.max(host.get_listed_value().unwrap_or(0)));
+                host.end_listings(|_, _| true);
+            }
+        }
         list
     }
 
@@ -276,7 +402,17 @@ impl List {
                     (&mut self.hosts[host], Ownership { owner: Owner::Update(value), overridden: None });
                 host.expiring = lifetime.map(|lifetime| (self.time + lifetime, ownership));
                 host.permanent = if lifetime.is_some() { host.permanent } else { ownership };
+                host.end_listings(|_, _| lifetime.is_none());
                 host.is_delete_retained = false;
+            }
+            Operation::UpdateWithBundle(ref bundle, lifetime) => {
+                for (index, host) in self.hosts.iter_mut().enumerate() {
+                    host.apply_bundle(index, bundle, Command::Update, self.time, lifetime);
+                }
+            }
+            Operation::ReplaceWithBundle(ref bundle) => {
+                (0..HOST_COUNT).for_each(|index| self.hosts[index].replace_with_bundle(index, bundle, self.time));
+                self.has_first_list = false;
             }
             Operation::Replace(ref contents) => {
                 (0..HOST_COUNT).for_each(|index| self.hosts[index].replace_value(contents.get(&index).copied()));
@@ -287,6 +423,10 @@ impl List {
                     if let Owner::FirstList(value) = host.permanent.owner {
                         host.permanent.owner = Owner::Publish(value);
                     }
+                    for listing in host.listings.iter_mut().flatten() {
+                        listing.command = listing.command.max(Command::Publish);
+                    }
+                    host.end_listings(|_, _| false);
                 }
                 self.has_first_list = false;
             }
@@ -305,10 +445,8 @@ impl List {
             Operation::Disallow(host) => self.hosts[host].remove_from_allowlist(),
             Operation::Reset => {
                 let has_feeds = self.feeds.iter().any(|feed| feed.file.is_some());
-                for ownership in self.hosts.iter_mut().flat_map(Host::iter_ownerships) {
-                    let owner = if has_feeds { ownership.get_manual_owner() } else { ownership.owner };
-                    *ownership = Ownership { owner, overridden: None };
-                }
+                self.hosts.iter_mut().flat_map(Host::iter_ownerships).for_each(|ownership| ownership.overridden = None);
+                self.hosts.iter_mut().filter(|_| has_feeds).for_each(Host::end_first_list);
             }
             Operation::AdvanceClock => self.time += 1,
             Operation::Rollback { .. } | Operation::FailOver => {}
@@ -326,6 +464,7 @@ impl List {
         for host in &mut self.hosts {
             host.end_agreed_overrides();
             host.expiring.take_if(|(time, _)| *time <= self.time);
+            host.end_listings(|_, listing| listing.end_time <= self.time);
             host.allowed_until.take_if(|time| *time <= self.time);
             host.end_agreed_overrides();
         }

@@ -261,13 +261,50 @@ fn indicator_of_an_update_shortens_no_earlier_one() {
     }
 }
 
-/// Bug 3431: an entry does not record which indicators list it.
 #[test]
-#[should_panic(expected = "the indicator has ended")]
-fn known_issue_3431_update_ends_the_indicator_of_an_earlier_publication() {
+fn update_ends_the_indicator_of_an_earlier_publication() {
     let publisher = Publisher::new();
     publish_indicator(&publisher, "a", "a.example", serde_json::json!({}));
     publish_indicator(&publisher, "a", "a.example", create_validity(DAY / 2));
     publisher.advance_clock(DAY);
     assert!(publisher.list_records().is_empty(), "the indicator has ended");
+}
+
+#[test]
+fn indicator_returns_after_an_expiring_delete() {
+    let publisher = Publisher::new();
+    publish_indicator(&publisher, "a", "a.example", create_validity(DAY * 3));
+    publish_for_days(&publisher, "op,url\ndelete,a.example\n", 1);
+    publisher.advance_clock(DAY);
+    publisher.expect_list("a.example\n");
+}
+
+#[test]
+fn version_that_is_unreadable_or_not_valid_yet_ends_no_earlier_one() {
+    let publisher = Publisher::new();
+    publish_indicator(&publisher, "a", "a.example", serde_json::json!({}));
+    let other = serde_json::json!({"type": "indicator", "pattern": "[domain-name:value = 'b.example']"});
+    for (key, value) in [("valid_from", "2999-01-01T00:00:00Z"), ("valid_until", "never"), ("pattern", "[a")] {
+        let mut version = other.clone();
+        (version["id"], version["modified"], version[key]) = ("a".into(), "2026-01-01T00:00:00Z".into(), value.into());
+        publisher.publish_text(format!("{other}\n{version}\n"), create_options(ManualMode::Update)).unwrap();
+        publisher.expect_list("a.example\nb.example\n");
+    }
+}
+
+#[test]
+fn state_of_many_indicators_of_one_entry_is_bounded_and_lasts_until_the_last_end() {
+    let publisher = Publisher::new();
+    publish_indicator(&publisher, "longest", "a.example", create_validity(DAY * 5 / 2));
+    let sizes = [10, 50].map(|count| {
+        for index in 0..count {
+            publish_indicator(&publisher, &format!("{count}-{index}"), "a.example", create_validity(DAY / 2));
+        }
+        publisher.get_version().metadata.get_encoded_size()
+    });
+    assert_eq!(sizes[0], sizes[1]);
+    for expected_count in [1, 1, 0] {
+        publisher.advance_clock(DAY);
+        assert_eq!(publisher.list_records().len(), expected_count);
+    }
 }

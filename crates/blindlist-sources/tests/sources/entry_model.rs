@@ -2,17 +2,17 @@
 //!
 //! `PROPTEST_CASES` and `PROPTEST_RNG_SEED` select other sequences.
 
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use blindlist_sources::{EditContext, ManualMode, ManualOptions, RollbackReport, SizeOverrides};
 use blindlist_table::{Change, Record, ThreatType};
 use blindlist_url::hash_expression;
-use proptest::collection::{btree_map, vec};
+use proptest::collection::{btree_map, btree_set, vec};
 use proptest::option;
 use proptest::prelude::*;
 use proptest::test_runner::RngSeed;
 
-use crate::decision_rules::{Contents, HOST_COUNT, List, Operation, select_target};
+use crate::decision_rules::{Bundle, Contents, HOST_COUNT, INDICATOR_COUNT, Indicator, List, Operation, select_target};
 use crate::harness::{Publisher, Version, create_contents, create_options};
 
 /// The last detail is too long to be repeated in the feed state.
@@ -44,6 +44,46 @@ fn format_rows(contents: &Contents) -> String {
 
 fn format_file(contents: &Contents) -> String {
     format!("url,threat_type,detail\n{}", format_rows(contents))
+}
+
+/// Returns the indicators as lines. `now` is the present time of the publisher.
+fn format_bundle(bundle: &Bundle, now: SystemTime) -> String {
+    let format_indicator = |(id, indicator): (&usize, &Indicator)| {
+        let comparisons = indicator.hosts.iter().map(|index| format!("url:value = '{}'", format_url(*index)));
+        let end = indicator.lifetime.map(|steps| now + CLOCK_STEP * steps - CLOCK_STEP / 2);
+        let (threat_type, detail) = VALUES[indicator.value];
+        let object = serde_json::json!({
+            "type": "indicator",
+            "id": format!("indicator--{id}"),
+            "modified": format!("2026-01-01T00:00:00.00{}Z", indicator.modified),
+            "revoked": indicator.is_revoked,
+            "pattern": format!("[{}]", Vec::from_iter(comparisons).join(" OR ")),
+            "valid_until": end.map(|end| humantime::format_rfc3339_seconds(end).to_string()),
+            "labels": [threat_type.to_string()],
+            "name": detail,
+        });
+        format!("{object}\n")
+    };
+    bundle.iter().map(format_indicator).collect()
+}
+
+fn generate_bundle() -> impl Strategy<Value = Bundle> {
+    let (hosts, lifetime) = (btree_set(0..HOST_COUNT, 1..3), option::of(0..=MAX_LIFETIME));
+    let indicator = (0..3u8, prop::bool::weighted(0.15), hosts, 0..VALUES.len(), lifetime).prop_map(
+        |(modified, is_revoked, hosts, value, lifetime)| Indicator { modified, is_revoked, hosts, value, lifetime },
+    );
+    btree_map(0..INDICATOR_COUNT, indicator, 1..=INDICATOR_COUNT)
+}
+
+/// Returns the operations of [`generate_operation`] and publications of indicators.
+fn generate_stix_operation() -> impl Strategy<Value = Operation> {
+    prop_oneof![
+        10 => generate_operation(),
+        5 => (generate_bundle(), option::weighted(0.2, 1..=MAX_LIFETIME))
+            .prop_map(|(bundle, lifetime)| Operation::UpdateWithBundle(bundle, lifetime)),
+        1 => generate_bundle().prop_map(Operation::ReplaceWithBundle),
+        1 => Just(Operation::AdvanceClock),
+    ]
 }
 
 fn generate_contents() -> impl Strategy<Value = Contents> {
@@ -85,7 +125,12 @@ fn generate_hidden_rollbacks() -> impl Strategy<Value = Vec<Operation>> {
 }
 
 /// Returns the report of a rollback. A refusal changes nothing, which the comparison with the model checks.
-fn run_operation(publisher: &mut Publisher, operation: &Operation, history: &[Version]) -> Option<RollbackReport> {
+fn run_operation(
+    publisher: &mut Publisher,
+    operation: &Operation,
+    history: &[Version],
+    now: SystemTime,
+) -> Option<RollbackReport> {
     let convert_lifetime =
         |lifetime: Option<u32>| lifetime.map(|steps| (CLOCK_STEP * steps - CLOCK_STEP / 2).as_secs());
     // The model has no guard.
@@ -109,6 +154,14 @@ fn run_operation(publisher: &mut Publisher, operation: &Operation, history: &[Ve
         }
         Operation::Replace(ref contents) => {
             publisher.publish_text(format_file(contents), create_options(ManualMode::Replace)).unwrap();
+        }
+        Operation::UpdateWithBundle(ref bundle, lifetime) => {
+            let options =
+                ManualOptions { lifetime_seconds: convert_lifetime(lifetime), ..create_options(ManualMode::Update) };
+            publisher.publish_text(format_bundle(bundle, now), options).unwrap();
+        }
+        Operation::ReplaceWithBundle(ref bundle) => {
+            publisher.publish_text(format_bundle(bundle, now), create_options(ManualMode::Replace)).unwrap();
         }
         Operation::PublishExport => {
             let contents = create_contents(publisher.list_records().into_iter().map(Change::Upsert).collect());
@@ -168,15 +221,21 @@ fn compare_report(report: &RollbackReport, before: &List, after: &List) -> Resul
     Ok(())
 }
 
-fn compare_with_model(first_list: &Contents, operations: Vec<Operation>) -> Result<(), TestCaseError> {
-    let (mut publisher, mut list) = (Publisher::with_capacity(100), List::new(first_list));
-    publisher.write_first_list(&format_file(first_list));
+fn compare_with_model(
+    first_list: &Contents,
+    first_bundle: &Bundle,
+    operations: Vec<Operation>,
+) -> Result<(), TestCaseError> {
+    let (mut publisher, mut list) = (Publisher::with_capacity(100), List::new(first_list, first_bundle));
+    let start = publisher.stop_clock();
+    let files = [format_file(first_list), format_bundle(first_bundle, start)];
+    publisher.write_first_files(&files[..if first_bundle.is_empty() { 1 } else { 2 }]);
     let (mut lists, mut versions) = (Vec::new(), Vec::new());
     for operation in operations.into_iter().chain((0..MAX_LIFETIME).map(|_| Operation::AdvanceClock)) {
         lists.push(list.clone());
         versions.push(publisher.get_version());
         list.apply_operation(&operation, &lists);
-        if let Some(report) = run_operation(&mut publisher, &operation, &versions) {
+        if let Some(report) = run_operation(&mut publisher, &operation, &versions, start + CLOCK_STEP * list.time) {
             compare_records(&publisher, &list)?;
             compare_report(&report, lists.last().unwrap(), &list)?;
             // It ends the restored decisions that have expired.
@@ -194,11 +253,16 @@ proptest! {
 
     #[test]
     fn list_equals_the_model_after_every_command(first_list in generate_contents(), operations in vec(generate_operation(), 1..30)) {
-        compare_with_model(&first_list, operations)?;
+        compare_with_model(&first_list, &Bundle::new(), operations)?;
+    }
+
+    #[test]
+    fn list_equals_the_model_with_published_indicators(first_list in generate_contents(), first_bundle in generate_bundle(), operations in vec(generate_stix_operation(), 1..30)) {
+        compare_with_model(&first_list, &first_bundle, operations)?;
     }
 
     #[test]
     fn list_equals_the_model_after_rollbacks_of_an_allowlisted_entry(first_list in generate_contents(), operations in generate_hidden_rollbacks()) {
-        compare_with_model(&first_list, operations)?;
+        compare_with_model(&first_list, &Bundle::new(), operations)?;
     }
 }

@@ -245,8 +245,10 @@ impl Model {
                 std::mem::swap(&mut self.publisher, &mut self.standby);
                 publisher.elect_standby();
             }
-            _ => publisher.restart_watcher(),
+            _ => return publisher.restart_watcher(),
         }
+        // A new leader polls. The next poll may complete a file of which this one has applied the due removals.
+        self.poll_files();
     }
 
     fn compute_listed_entries(&self) -> Texts {

@@ -6,8 +6,8 @@ use std::ops::Range;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicI64, AtomicU64, Ordering};
-use std::sync::{Arc, Mutex};
-use std::time::{Duration, Instant, UNIX_EPOCH};
+use std::sync::{Arc, Mutex, OnceLock};
+use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 use blindlist_feed::{Import, ImportError, ImportMode, ImportOptions, import_readers};
 use blindlist_sources::{
@@ -28,8 +28,9 @@ pub struct Version {
     pub metadata: Metadata,
 }
 
-/// Also has the seconds by which its clocks are ahead, the start of its term, and the error of its wall clock.
-pub struct MemoryWriter(pub Mutex<Version>, AtomicU64, pub Mutex<Option<Duration>>, AtomicI64);
+/// Also has the seconds by which its clocks are ahead, the start of its term, the error of its wall clock, and the Unix
+/// seconds at which that clock has stopped.
+pub struct MemoryWriter(pub Mutex<Version>, AtomicU64, pub Mutex<Option<Duration>>, AtomicI64, OnceLock<u64>);
 
 impl VersionWriter for MemoryWriter {
     fn write_version(&self, planner: Planner, dry_run: bool, _: IsCurrent) -> Result<u64, Failure> {
@@ -53,7 +54,8 @@ impl VersionWriter for MemoryWriter {
     }
 
     fn read_unix_seconds(&self) -> u64 {
-        let unix_seconds = UNIX_EPOCH.elapsed().unwrap().as_secs() + self.1.load(Ordering::Relaxed);
+        let unix_seconds = self.4.get().copied().unwrap_or(UNIX_EPOCH.elapsed().unwrap().as_secs());
+        let unix_seconds = unix_seconds + self.1.load(Ordering::Relaxed);
         unix_seconds.saturating_add_signed(self.3.load(Ordering::Relaxed))
     }
 
@@ -154,8 +156,13 @@ impl Publisher {
     pub fn with_capacity(max_records: u64) -> Self {
         let table = Table::new(Geometry::new(max_records).unwrap(), Seed::default());
         let version = Version { number: 0, table, metadata: Metadata::default() };
-        let writer =
-            Arc::new(MemoryWriter(Mutex::new(version), AtomicU64::default(), Some(Duration::ZERO).into(), 0.into()));
+        let writer = Arc::new(MemoryWriter(
+            Mutex::new(version),
+            AtomicU64::default(),
+            Some(Duration::ZERO).into(),
+            0.into(),
+            OnceLock::new(),
+        ));
         let (editor, write_versions) = ListEditor::new(writer.clone(), PopularHosts::default());
         std::thread::spawn(write_versions);
         let [directory, data_directory, link_directory] = [(); 3].map(|()| tempfile::tempdir().unwrap());
@@ -171,8 +178,26 @@ impl Publisher {
     }
 
     pub fn write_first_list(&self, contents: &str) {
-        let import = import_text(contents.as_bytes(), ImportMode::Replace).unwrap();
+        self.write_first_files(&[contents]);
+    }
+
+    pub fn write_first_files(&self, files: &[impl AsRef<[u8]>]) {
+        let import = self.import_files(files, ImportMode::Replace).unwrap();
         self.edit_list(|_| Ok(create_first_list(import.into(), |_| true, 1_700_000_000))).unwrap();
+    }
+
+    /// Imports `files` at the time of the publisher's clock.
+    fn import_files(&self, files: &[impl AsRef<[u8]>], mode: ImportMode) -> Result<Import, ImportError> {
+        let now = UNIX_EPOCH + Duration::from_secs(self.writer.read_unix_seconds());
+        let options = ImportOptions { now, ..ImportOptions::new(mode, u32::MAX.into()) };
+        import_readers(files.iter().map(|file| ("list.txt", file.as_ref())), &options, &|_| {})
+    }
+
+    /// Makes the wall clock advance only on request, and returns its time. That is ahead of the files of the next hour.
+    pub fn stop_clock(&self) -> SystemTime {
+        let time = SystemTime::now() + Duration::from_hours(1);
+        UNIX_EPOCH
+            + Duration::from_secs(*self.writer.4.get_or_init(|| time.duration_since(UNIX_EPOCH).unwrap().as_secs()))
     }
 
     /// Replaces the watcher by one that has only the saved version and its data directory.
@@ -284,7 +309,7 @@ impl Publisher {
     /// Publishes `contents` as `publish` does, and expects a dry run to have the same result.
     pub fn publish_text(&self, contents: impl AsRef<[u8]>, options: ManualOptions) -> Result<PublishReport, String> {
         let mode = if options.mode == ManualMode::Update { ImportMode::Update } else { ImportMode::Replace };
-        let import = import_text(contents.as_ref(), mode).map_err(|error| error.to_string())?;
+        let import = self.import_files(&[contents], mode).map_err(|error| error.to_string())?;
         let options = ManualOptions { files: import.files.iter().map(Into::into).collect(), ..options };
         let contents = Contents::from(import);
         let [dry_result, result] = [true, false].map(|dry_run| {

@@ -6,10 +6,10 @@ use std::time::Duration;
 
 use anyhow::{Result, bail};
 use blindlist_api::publisher_api::{
-    GuardInput, Publication, PublicationResult, RequestHeader, encode_expiry_times, send_publication,
+    GuardInput, Publication, PublicationResult, RequestHeader, encode_annotations, send_publication,
 };
 use blindlist_feed::{FileSummary, ImportMode, SkipReason, SkippedEntry};
-use blindlist_sources::{HoldCause, Omissions, SizeOverrides, WITHDRAWAL_TIME, create_exception};
+use blindlist_sources::{Annotations, HoldCause, Omissions, SizeOverrides, create_exception};
 use blindlist_table::Change;
 use serde::Serialize;
 
@@ -130,8 +130,7 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
             escape_text(&entry.to_string())
         );
     }
-    import.expiry_times.extend(import.withdrawn_hashes.iter().map(|hash| (*hash, WITHDRAWAL_TIME)));
-    let state = encode_expiry_times(&import.expiry_times);
+    let state = encode_annotations(&Annotations::take_from(&mut import));
     let guard = GuardInput {
         accept_size: false,
         size_overrides: arguments.size.get_overrides(),
