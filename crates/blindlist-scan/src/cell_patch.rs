@@ -2,7 +2,8 @@
 
 use blindlist_table::{CellPatch, LEAF_ROWS, Node, StripeReader};
 
-use crate::{PatchBuilder, SliceSpec};
+use crate::SliceSpec;
+use crate::encode::PatchBuilder;
 
 /// Derives the patches of all slices of a table in turn. It holds those of one sub-table of one stripe at a time.
 pub struct PatchExpander<'a> {
@@ -18,7 +19,8 @@ impl<'a> PatchExpander<'a> {
         Self { patch, builder: PatchBuilder::default(), root: None }
     }
 
-    /// Returns what [`encode_slice_patch`](crate::encode_slice_patch) gives for `spec`, and its sub-table's new root.
+    /// Overwrites `patch` with what [`encode_slice_patch`](crate::encode_slice_patch) gives for `spec`, and returns the
+    /// new root of its sub-table.
     ///
     /// Call it for the partitions of each stripe in order. `read_value(partition, level, index, offset, value)` is
     /// [`Slice::read_value`](crate::Slice::read_value) for any partition of that stripe before the change.
@@ -26,8 +28,9 @@ impl<'a> PatchExpander<'a> {
     pub fn expand_slice(
         &mut self,
         spec: &SliceSpec,
+        patch: &mut Vec<u8>,
         read_value: impl Fn(usize, u32, usize, usize, &mut [u8]),
-    ) -> Option<(Vec<u8>, Node)> {
+    ) -> Option<Node> {
         let coding = spec.coding();
         assert_eq!(coding.shard_count(), 1, "a cell patch needs slices with whole rows");
         if spec.leaves().start == 0 {
@@ -37,7 +40,7 @@ impl<'a> PatchExpander<'a> {
             let add_entry = |level, index, difference: &[u8]| self.builder.add_entry(level, index, difference);
             self.root = self.patch.expand_subtable(coding.stripe(), spec.subtable(), &reader, add_entry);
         }
-        self.root.map(|root| (self.builder.encode_patch(spec), root))
+        self.root.inspect(|_| self.builder.write_patch(spec, patch))
     }
 }
 

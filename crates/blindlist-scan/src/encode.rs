@@ -74,12 +74,14 @@ pub fn encode_slice_patch(diff: &TableDiff, spec: &SliceSpec) -> Vec<u8> {
             indices.iter().zip(shard.chunks(width)).for_each(|(&index, bytes)| builder.add_entry(level, index, bytes));
         }
     }
-    builder.encode_patch(spec)
+    let mut patch = Vec::new();
+    builder.write_patch(spec, &mut patch);
+    patch
 }
 
 /// The changed rows and nodes of one shard of a sub-table, from which it encodes the patch of any partition.
 #[derive(Default)]
-pub struct PatchBuilder {
+pub(crate) struct PatchBuilder {
     /// For each level, the ascending indices and their differences.
     levels: Vec<(Vec<[u8; 4]>, Vec<u8>)>,
 }
@@ -105,9 +107,11 @@ impl PatchBuilder {
         }
     }
 
-    /// Returns the patch of the entries that the slice `spec` holds.
-    pub fn encode_patch(&self, spec: &SliceSpec) -> Vec<u8> {
-        let (mut patch, empty_level) = (encode_header(PATCH_MAGIC, spec), Default::default());
+    /// Overwrites `patch` with the entries that the slice `spec` holds.
+    pub fn write_patch(&self, spec: &SliceSpec, patch: &mut Vec<u8>) {
+        patch.clear();
+        patch.extend(encode_header(PATCH_MAGIC, spec));
+        let empty_level = Default::default();
         for level in spec.levels() {
             let (indices, differences) = self.levels.get(level as usize).unwrap_or(&empty_level);
             let (width, range) = (spec.coding().get_width(level), spec.get_index_range(level));
@@ -117,7 +121,6 @@ impl PatchBuilder {
             patch.extend_from_slice(indices[start..end].as_flattened());
             patch.extend_from_slice(&differences[start * width..end * width]);
         }
-        patch
     }
 }
 

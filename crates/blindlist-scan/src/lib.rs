@@ -33,7 +33,7 @@ pub use benchmark::{BenchmarkError, BenchmarkOptions, BenchmarkReport, run_bench
 pub use cell_patch::PatchExpander;
 pub use coding::{Coding, CodingError, MAX_SHARD_COUNT, SliceSpec};
 pub use decoder::{DecodeError, Decoded, Decoder};
-pub use encode::{PatchBuilder, encode_slice, encode_slice_patch, patch_encoded_slice};
+pub use encode::{encode_slice, encode_slice_patch, patch_encoded_slice};
 pub use format::{PatchLevel, SliceError, parse_patches};
 pub use kernel::CHUNK_KEY_COUNT;
 pub use overlay::{Overlay, encode_overlay_patch};

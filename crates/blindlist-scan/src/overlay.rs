@@ -25,6 +25,7 @@ pub(crate) type GroupRows = [u16; GROUP_ROW_COUNT];
 pub struct Overlay {
     backend: Backend,
     spec: SliceSpec,
+    layout: Layout,
     row_count: usize,
     bands: Vec<Band>,
     /// For each leaf, the words of [`Layout::inner_node_words`]. It is empty if those levels have bands instead.
@@ -38,8 +39,8 @@ impl Overlay {
             return Err(SliceError::UnsupportedBackend(backend));
         }
         let patch_levels = parse_patches(&spec, patches)?;
-        let mut overlay = Self { backend, spec, row_count: 0, bands: Vec::new(), nodes: Vec::new() };
         let layout = Layout::new(&spec.coding());
+        let mut overlay = Self { backend, spec, layout, row_count: 0, bands: Vec::new(), nodes: Vec::new() };
         let row_entry_count: usize =
             patch_levels.iter().filter(|level| level.level == 0).map(PatchLevel::count_entries).sum();
         if row_entry_count >= MIN_DENSE_ROWS_PER_LEAF * spec.leaves().len() {

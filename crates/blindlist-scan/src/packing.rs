@@ -69,6 +69,18 @@ impl WordFormat {
         bytes
     }
 
+    /// XORs `row` of each of `words` into one of `bytes`.
+    pub fn xor_unpacked_row(self, row: usize, words: &[Word], bytes: &mut [u8]) {
+        run_vectorized(
+            #[inline(always)]
+            || {
+                for (byte, &word) in bytes.iter_mut().zip(words) {
+                    *byte ^= self.unpack_byte(row, u64::from_le_bytes(word));
+                }
+            },
+        );
+    }
+
     /// Fills `words`, at most a stripe, from `first_column` on of the 8 rows in `group`. Columns after a row's end are zero.
     #[inline(always)]
     pub fn pack_stripe(self, group: &[u8], first_column: usize, words: &mut [Word]) {

@@ -52,9 +52,11 @@ fn load_slices(backend: Backend, table: &Table, stripe: Stripe, range_count: usi
 fn expand_slices(slices: &[Slice], cells: &[u8]) -> Vec<Option<(Vec<u8>, Node)>> {
     let mut expander = PatchExpander::new(CellPatch::decode(slices[0].spec().coding().geometry(), cells).unwrap());
     let expand_slice = |slice: &Slice| {
-        expander.expand_slice(&slice.spec(), |partition, level, index, offset, value| {
+        let mut patch = Vec::new();
+        let root = expander.expand_slice(&slice.spec(), &mut patch, |partition, level, index, offset, value| {
             slices[partition].read_value(level, index, offset, value);
-        })
+        });
+        root.map(|root| (patch, root))
     };
     slices.iter().map(expand_slice).collect()
 }

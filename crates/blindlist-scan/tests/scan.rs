@@ -247,6 +247,14 @@ fn check_overlay_reads(seed: u64, spec: SliceSpec, periods: &[u32]) {
                 slice.read_values(level, first_index, &mut values);
                 values
             });
+            let width = spec.coding().get_width(level);
+            for (index, expected) in (first_index..).zip(expected.chunks(width)).take(64) {
+                let offset = [0, random.next_u32() as usize % width][index % 2];
+                let mut value = vec![0; width - offset];
+                slice.read_value(level, index, offset, &mut value);
+                overlays.iter().for_each(|overlay| overlay.xor_value(level, index, offset, &mut value));
+                assert!(value == expected[offset..], "backend={backend} level={level} index={index} offset={offset}");
+            }
             overlays.iter().for_each(|overlay| _ = overlay.xor_values(level, first_index, &mut actual));
             assert!(actual == expected, "backend={backend} level={level} first_index={first_index} count={count}");
         }

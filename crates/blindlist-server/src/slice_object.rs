@@ -7,11 +7,12 @@ use std::io::{self, Read, Write};
 use blindlist_protocol::{Manifest, decode_prefix, encode};
 use lz4_flex::frame::{BlockSize, FrameDecoder, FrameEncoder, FrameInfo};
 
-/// The contents of `ObjectName::Slice` and `ObjectName::SlicePatches`.
+/// The contents of `ObjectName::Slice`, `ObjectName::SlicePatches` and `ObjectName::CellPatch`.
 pub struct SliceObject<'a> {
     /// Describes the version that the object yields. The version's ID authenticates it.
     pub manifest: Manifest,
     /// LZ4 frames: one encoded slice, or for each version in between a patch for each of the worker's slices in turn.
+    /// A cell patch is one part without compression.
     pub parts: Vec<&'a [u8]>,
 }
 
@@ -19,8 +20,12 @@ impl<'a> SliceObject<'a> {
     /// Compresses `parts`, one at a time, and returns the encoded object.
     pub fn encode_uncompressed(manifest: &Manifest, parts: impl IntoIterator<Item = Vec<u8>>) -> Vec<u8> {
         let parts: Vec<_> = parts.into_iter().map(|part| compress_part(|writer| writer.write_all(&part))).collect();
-        let parts: Vec<&[u8]> = parts.iter().map(Vec::as_slice).collect();
-        [&[&Self::encode_header(manifest, &parts)[..]], &parts[..]].concat().concat()
+        Self::encode_parts(manifest, &Vec::from_iter(parts.iter().map(Vec::as_slice)))
+    }
+
+    /// Returns the encoded object with `parts` as they are.
+    pub fn encode_parts(manifest: &Manifest, parts: &[&[u8]]) -> Vec<u8> {
+        [&[&Self::encode_header(manifest, parts)[..]], parts].concat().concat()
     }
 
     /// Returns the bytes that precede the compressed `parts`.

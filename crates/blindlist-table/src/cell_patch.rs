@@ -11,6 +11,7 @@
 //!
 //! A cell's ID is `(subtable * row_count + row) * 4 + column`. No stripe's form of a record depends on its position.
 
+use std::borrow::Cow;
 use std::collections::BTreeMap;
 
 use crate::encoding::{DecodeError, Reader};
@@ -81,9 +82,9 @@ impl<'a> CellPatch<'a> {
     }
 
     /// Returns the encoding of the patch that has the effect of the encoded `patches` in their order.
-    pub fn concatenate(geometry: Geometry, patches: &[&'a [u8]]) -> Result<Vec<u8>, DecodeError> {
+    pub fn concatenate(geometry: Geometry, patches: &[&'a [u8]]) -> Result<Cow<'a, [u8]>, DecodeError> {
         if let [patch] = patches {
-            return Ok(patch.to_vec());
+            return Ok(Cow::Borrowed(patch));
         }
         let mut sources = BTreeMap::new();
         for patch in patches {
@@ -97,7 +98,7 @@ impl<'a> CellPatch<'a> {
         }
         let mut bytes = Vec::new();
         sources.into_iter().for_each(|(cell, source)| write_entry(&mut bytes, cell, source));
-        Ok(bytes)
+        Ok(Cow::Owned(bytes))
     }
 
     /// Derives the change of `subtable` of `stripe` from the `old` table, and returns the new root.

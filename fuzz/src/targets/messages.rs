@@ -44,6 +44,7 @@ pub fn create_message_seeds() -> Vec<Vec<u8>> {
     let delta = pointer.get_unverified().ranges.last().unwrap().delta;
     let values = [
         (OBJECT_NAME, encode(&ObjectName::SlicePatches { base: version, target: version })),
+        (OBJECT_NAME, encode(&ObjectName::CellPatch { base: version, target: version })),
         (KeyAnnouncement::KIND, encode(&KeyAnnouncement { serials: [1001, 0, 2000], peer_tag: [1; 6] })),
         (KEY_STATEMENT, encode(&DEPLOYMENT.key_statements[&Party::B])),
         (DIRECTORIES_FILE, encode(&create_directories_file())),

@@ -40,6 +40,7 @@ pub static TARGETS: &[Target] = declare_targets! {
     answer: tables::create_answer_seeds, tables::run_answer, mutate_bytes, 5000;
     prefilter: tables::create_prefilter_seeds, tables::run_prefilter, mutate_bytes, 3000;
     slice: slices::create_slice_seeds, slices::run_slice, mutate_bytes, 300;
+    cell_patch: slices::create_cell_patch_seeds, slices::run_cell_patch, mutate_bytes, 300;
     shard_answers: slices::create_error_seeds, slices::run_decoder, mutate_bytes, 1000;
     url: imports::create_url_seeds, imports::run_url, mutate_bytes, 20_000;
     feed: imports::create_feed_seeds, imports::run_feed, mutate_bytes, 1000;

@@ -5,8 +5,10 @@ use std::sync::LazyLock;
 use blindlist_dpf::{Prg, get_key_size};
 use blindlist_runtime::{Random, SeededRandom};
 use blindlist_scan::{
-    Backend, Coding, Decoder, Scanner, Slice, SliceSpec, encode_slice, encode_slice_patch, patch_encoded_slice,
+    Backend, Coding, Decoder, PatchExpander, Scanner, Slice, SliceSpec, encode_slice, encode_slice_patch,
+    patch_encoded_slice,
 };
+use blindlist_table::{CellPatch, MAX_STRIPE_COUNT, NODE_SIZE, Stripe, compute_root};
 
 use super::tables::{TABLE, create_delta};
 
@@ -23,6 +25,14 @@ static SHARD_ANSWERS: LazyLock<Vec<u8>> = LazyLock::new(|| {
     let specs = (0..SHARD_COUNT).map(|index| CODING.get_slice_spec(index));
     let slices = specs.map(|spec| Slice::load(Backend::detect(), spec, &encode_slice(&TABLE, &spec)).unwrap());
     slices.flat_map(|slice| scan_slice(&slice)).collect()
+});
+
+/// Both partitions of one stripe, as a pool's worker holds them.
+static STRIPE_SLICES: LazyLock<[Slice; 2]> = LazyLock::new(|| {
+    let table = TABLE.clone().with_stripes(MAX_STRIPE_COUNT);
+    let coding = Coding::new(table.geometry(), 1, 0, 1).unwrap().with_stripe(Stripe::new(MAX_STRIPE_COUNT, 1));
+    let specs = [0, 1].map(|index| coding.get_slice_spec(index));
+    specs.map(|spec| Slice::load(Backend::detect(), spec, &encode_slice(&table, &spec)).unwrap())
 });
 
 fn get_spec() -> SliceSpec {
@@ -59,6 +69,39 @@ pub fn run_slice(input: &[u8]) -> bool {
     let answers: Vec<_> = answers.collect();
     assert!(answers.iter().all(|answer| *answer == answers[0]), "the backends disagree");
     answers[0].is_some()
+}
+
+pub fn create_cell_patch_seeds() -> Vec<Vec<u8>> {
+    let diff = TABLE.clone().apply_delta(&create_delta(), &TABLE.seed()).unwrap().into_diff().unwrap();
+    // Each cell of the first rows gets the contents of one in the other sub-table.
+    let moves = (0..256_u32).flat_map(|cell| [cell, 4096 + 16 * cell]).flat_map(u32::to_le_bytes).collect();
+    vec![diff.cells, moves]
+}
+
+/// Whatever cells `input` changes, the derived root must be that of all rows and nodes of the patched slice.
+pub fn run_cell_patch(input: &[u8]) -> bool {
+    let Ok(cells) = CellPatch::decode(TABLE.geometry(), input) else { return false };
+    let concatenated = CellPatch::concatenate(TABLE.geometry(), &[input, &[]]).unwrap();
+    assert!(*concatenated == *input, "two encodings decode to one value");
+    let (mut expander, mut patch) = (PatchExpander::new(cells), Vec::new());
+    for slice in &*STRIPE_SLICES {
+        let (spec, stripe) = (slice.spec(), slice.spec().coding().stripe());
+        let actual = expander.expand_slice(&spec, &mut patch, |partition, level, index, offset, value| {
+            STRIPE_SLICES[partition].read_value(level, index, offset, value);
+        });
+        let (patched, mut rows) =
+            (slice.with_patch(&patch).unwrap(), vec![0; spec.get_index_range(0).len() * stripe.row_size()]);
+        patched.read_values(0, 0, &mut rows);
+        let get_stored_value = |level, index| {
+            let mut value = [0; NODE_SIZE];
+            patched.read_values(level, index as usize, &mut value);
+            value
+        };
+        let rows = (0..).zip(rows.chunks(stripe.row_size()));
+        let expected = compute_root(TABLE.geometry(), stripe, spec.subtable(), rows, get_stored_value);
+        assert!(actual.is_some() && actual == expected, "spec={spec:?}");
+    }
+    true
 }
 
 pub fn create_error_seeds() -> Vec<Vec<u8>> {

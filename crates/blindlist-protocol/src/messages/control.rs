@@ -42,6 +42,8 @@ pub struct AssignmentDetails {
     pub large_versions: Vec<VersionId>,
     /// The store's `worker_lane_bytes`, which it may have reloaded before or after the worker.
     pub lane_bytes: u32,
+    /// Whether the store serves [`ObjectName::CellPatch`] wherever it has patches to a newer version.
+    pub has_cell_patches: bool,
 }
 
 impl AssignmentDetails {
@@ -51,7 +53,7 @@ impl AssignmentDetails {
 
 impl Message for AssignmentDetails {
     const KIND: u8 = 54;
-    const MAX_SIZE: usize = 303;
+    const MAX_SIZE: usize = 304;
 }
 
 /// The versions that a worker holds completely. It goes to the stores and to the frontends of the worker's cell.

@@ -100,6 +100,13 @@ pub enum ObjectName {
     KeyStatement(Party, u16),
     /// The encoded, signed [`LinkProfiles`](crate::LinkProfiles) with this serial.
     LinkProfiles(u32),
+    /// The manifest of `target`, and the changed cells from which a pool's worker derives [`Self::SlicePatches`].
+    CellPatch {
+        /// A saved version, which is older than `target`.
+        base: VersionId,
+        /// A saved or staged version.
+        target: VersionId,
+    },
 }
 
 impl ObjectName {

@@ -2,11 +2,11 @@
 
 use std::ops::Range;
 
-use blindlist_table::LEAF_ROWS;
+use blindlist_table::{LEAF_ROWS, NODE_SIZE};
 
 use super::{Band, Overlay};
 use crate::format::{PATCH_MAGIC, encode_header};
-use crate::layout::{GROUP_ROW_COUNT, Layout, STRIPE_WIDTH, Segment, TOP_LEVEL};
+use crate::layout::{GROUP_ROW_COUNT, STRIPE_WIDTH, Segment, TOP_LEVEL};
 use crate::packing::{WordFormat, is_zero};
 use crate::{SliceSpec, xor_into};
 
@@ -15,29 +15,65 @@ impl Overlay {
     /// left them unchanged. The arguments are those of [`Slice::read_values`](crate::Slice::read_values).
     pub fn xor_values(&self, level: u32, first_index: usize, mut values: &mut [u8]) -> bool {
         let (coding, format) = (self.spec.coding(), self.backend.word_format());
-        let (layout, width, first_column) =
-            (Layout::new(&coding), coding.get_width(level), coding.get_answer_offset(level));
-        let (segment, mut is_changed) = (layout.segments[level.min(TOP_LEVEL) as usize], false);
+        let (width, first_column) = (coding.get_width(level), coding.get_answer_offset(level));
+        let mut is_changed = false;
         for indices in split_leaves(level, first_index..first_index + values.len() / width) {
             let values = values.split_off_mut(..indices.len() * width).expect("indices cover the values");
             let leaf = self.spec.leaves().start.max((indices.start << level) / LEAF_ROWS);
             let first_row = indices.start % (LEAF_ROWS >> level).max(1);
-            if self.has_dense_nodes() && (1..TOP_LEVEL).contains(&level) {
-                let segment = Segment { word_offset: segment.word_offset - layout.inner_node_words().start, ..segment };
+            if let Some(segment) = self.find_dense_segment(level) {
                 let mut rows = vec![0; segment.encoded_size()];
                 segment.unpack_rows(format, self.get_nodes(leaf), &mut rows);
                 xor_into(values, &rows[first_row * width..]);
                 is_changed = true;
             }
-            for band in self.bands.iter().filter(|band| band.level == segment.level) {
+            for band in self.bands.iter().filter(|band| band.level == level.min(TOP_LEVEL)) {
                 is_changed |= band.xor_rows(format, leaf, first_row, first_column..first_column + width, values);
             }
         }
         is_changed
     }
+
+    /// As [`Self::xor_values`], with the arguments of [`Slice::read_value`](crate::Slice::read_value).
+    pub fn xor_value(&self, level: u32, index: usize, offset: usize, value: &mut [u8]) {
+        let format = self.backend.word_format();
+        let leaf = self.spec.leaves().start.max((index << level) / LEAF_ROWS);
+        let row = index & ((LEAF_ROWS >> level).max(1) - 1);
+        if let Some(segment) = self.find_dense_segment(level) {
+            let difference = &mut [0; NODE_SIZE][..value.len()];
+            segment.read_row(format, self.get_nodes(leaf), row, offset, difference);
+            return xor_into(value, difference);
+        }
+        let first_column = self.spec.coding().get_answer_offset(level) + offset;
+        for band in self.bands.iter().filter(|band| band.level == level.min(TOP_LEVEL)) {
+            let Some((columns, value_offset)) = band.intersect_columns(first_column..first_column + value.len()) else {
+                continue;
+            };
+            // The padding of the last group follows any true row 0.
+            if let Some(position) = band.get_rows(leaf).as_flattened().iter().position(|&own| usize::from(own) == row) {
+                let words = &band.get_words(leaf)[position / GROUP_ROW_COUNT * band.stored_width()..];
+                format.xor_unpacked_row(position % GROUP_ROW_COUNT, &words[columns], &mut value[value_offset..]);
+            }
+        }
+    }
+
+    /// Returns the segment of `level` within [`Self::get_nodes`], unless that level has bands.
+    fn find_dense_segment(&self, level: u32) -> Option<Segment> {
+        (self.has_dense_nodes() && (1..TOP_LEVEL).contains(&level)).then(|| {
+            let segment = self.layout.segments[level as usize];
+            Segment { word_offset: segment.word_offset - self.layout.inner_node_words().start, ..segment }
+        })
+    }
 }
 
 impl Band {
+    /// Returns its own columns that are among the answer `columns`, and the offset of the first one in those.
+    fn intersect_columns(&self, columns: Range<usize>) -> Option<(Range<usize>, usize)> {
+        let own_columns = columns.start.saturating_sub(self.answer_offset)
+            ..columns.end.saturating_sub(self.answer_offset).min(self.stored_width());
+        (!own_columns.is_empty()).then(|| (own_columns.clone(), self.answer_offset + own_columns.start - columns.start))
+    }
+
     /// XORs the answer `columns` of the rows of `leaf` from `first_row` on into `values`. Returns whether it has any.
     fn xor_rows(
         &self,
@@ -47,12 +83,7 @@ impl Band {
         columns: Range<usize>,
         values: &mut [u8],
     ) -> bool {
-        let own_columns = columns.start.saturating_sub(self.answer_offset)
-            ..columns.end.saturating_sub(self.answer_offset).min(self.stored_width());
-        if own_columns.is_empty() {
-            return false;
-        }
-        let value_offset = self.answer_offset + own_columns.start - columns.start;
+        let Some((own_columns, value_offset)) = self.intersect_columns(columns.clone()) else { return false };
         let rows = first_row..first_row + values.len() / columns.len();
         let mut group = Vec::new();
         for (group_rows, words) in self.get_rows(leaf).iter().zip(self.get_words(leaf).chunks(self.stored_width())) {

@@ -50,13 +50,16 @@ pub(crate) struct StepSummary {
     pub id: VersionId,
     /// The changed rows, or `None` if the version has a table of its own.
     pub row_count: Option<usize>,
+    /// The bytes of its cell patch, or 0 if the version has a table of its own.
+    pub cell_patch_size: usize,
     /// Whether its diff is in memory.
     pub has_diff: bool,
 }
 
 impl StepSummary {
     pub fn new(id: VersionId, diff: Option<&TableDiff>) -> Self {
-        Self { id, row_count: diff.map(|diff| diff.rows.len()), has_diff: diff.is_some() }
+        let cell_patch_size = diff.map_or(0, |diff| diff.cells.len());
+        Self { id, row_count: diff.map(|diff| diff.rows.len()), cell_patch_size, has_diff: diff.is_some() }
     }
 }
 
@@ -65,6 +68,7 @@ pub(super) struct Step {
     pub id: VersionId,
     pub manifest: Manifest,
     row_count: Option<usize>,
+    cell_patch_size: usize,
     pub diff: Option<TableDiff>,
     /// Holds the parent's table if the version replaced it.
     replacement: Option<Applied>,
@@ -77,14 +81,26 @@ pub(super) struct Steps(VecDeque<Step>);
 impl Steps {
     pub fn new(manifest: Manifest) -> Self {
         let id = manifest.compute_id();
-        Self([Step { id, manifest, row_count: None, diff: None, replacement: None, filter_delta: None }].into())
+        Self(
+            [Step {
+                id,
+                manifest,
+                row_count: None,
+                cell_patch_size: 0,
+                diff: None,
+                replacement: None,
+                filter_delta: None,
+            }]
+            .into(),
+        )
     }
 
     /// Appends the version of `manifest`, which `applied` has made of the last one.
     pub fn push_version(&mut self, manifest: Manifest, applied: Applied, filter_delta: Option<Vec<u8>>) {
-        let StepSummary { id, row_count, has_diff } = StepSummary::new(manifest.compute_id(), applied.diff());
+        let StepSummary { id, row_count, cell_patch_size, has_diff } =
+            StepSummary::new(manifest.compute_id(), applied.diff());
         let (diff, replacement) = if has_diff { (applied.into_diff(), None) } else { (None, Some(applied)) };
-        self.0.push_back(Step { id, manifest, row_count, diff, replacement, filter_delta });
+        self.0.push_back(Step { id, manifest, row_count, cell_patch_size, diff, replacement, filter_delta });
     }
 
     /// Frees what `retention` does not need, and what exceeds the limits for a table with `geometry`.
@@ -150,6 +166,11 @@ impl Steps {
     }
 
     pub fn iter_summaries(&self) -> impl Iterator<Item = StepSummary> {
-        self.0.iter().map(|step| StepSummary { id: step.id, row_count: step.row_count, has_diff: step.diff.is_some() })
+        self.0.iter().map(|step| StepSummary {
+            id: step.id,
+            row_count: step.row_count,
+            cell_patch_size: step.cell_patch_size,
+            has_diff: step.diff.is_some(),
+        })
     }
 }

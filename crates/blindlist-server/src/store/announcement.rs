@@ -1,5 +1,6 @@
 //! What a store that has caught up tells its workers and frontends, and what it keeps in memory for them.
 
+use blindlist_protocol::messages::ObjectName;
 use blindlist_protocol::messages::control::{AssignmentDetails, SliceAssignment, VersionValidity};
 use blindlist_protocol::{MAX_LIVE_VERSIONS, MIN_LIVE_VERSIONS, VersionId, VersionKey};
 use blindlist_runtime::Time;
@@ -17,9 +18,20 @@ pub(super) struct WorkerProgress {
     pub held: Vec<VersionKey>,
     /// The version of the last slice that it has requested.
     pub download: Option<VersionId>,
+    /// Whether its last request for a patch to a newer version named a cell patch.
+    pub uses_cell_patches: bool,
 }
 
 impl WorkerProgress {
+    pub fn record_request(&mut self, name: ObjectName) {
+        match name {
+            ObjectName::Slice { version, .. } => self.download = Some(version),
+            ObjectName::CellPatch { .. } => self.uses_cell_patches = true,
+            ObjectName::SlicePatches { base, target } if base < target => self.uses_cell_patches = false,
+            _ => {}
+        }
+    }
+
     /// Returns the numbers of the `steps` that the worker's next patches start from: the newest that it holds, and
     /// that of a newer table which it downloads.
     fn find_base_numbers(&self, steps: &[StepSummary]) -> [Option<u64>; 2] {
@@ -39,6 +51,7 @@ pub(super) struct Announcement<'a> {
     /// A version with more changed rows ends a patch.
     large_row_count: usize,
     lane_bytes: u32,
+    has_cell_patches: bool,
 }
 
 impl<'a> Announcement<'a> {
@@ -73,6 +86,7 @@ impl<'a> Announcement<'a> {
             steps: summary.get_steps_until(replica.get_saved_number()),
             large_row_count: get_large_row_count(&cells.settings, summary),
             lane_bytes: cells.settings.worker_lane_bytes as u32,
+            has_cell_patches: cells.settings.get_assignment().is_pool(),
         }
     }
 
@@ -112,6 +126,7 @@ impl<'a> Announcement<'a> {
             slice_floor: self.slice_floor,
         };
         let previous_bases = tables.next().filter(|steps| steps.len() > 1).map(list_bases).unwrap_or_default();
-        (assignment, AssignmentDetails { previous_bases, large_versions, lane_bytes: self.lane_bytes })
+        let (lane_bytes, has_cell_patches) = (self.lane_bytes, self.has_cell_patches);
+        (assignment, AssignmentDetails { previous_bases, large_versions, lane_bytes, has_cell_patches })
     }
 }

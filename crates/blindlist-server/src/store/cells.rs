@@ -212,9 +212,7 @@ impl Cells {
                 keys.write_fragment(writer, member.tick);
                 member.lane.write_chunks(writer, |name| {
                     let name = decode(name).ok()?;
-                    if let ObjectName::Slice { version, .. } = name {
-                        member.progress.download = Some(version);
-                    }
+                    member.progress.record_request(name);
                     resolve(node, member.link_index, name)
                 });
             });
@@ -229,6 +227,11 @@ impl Cells {
 
     pub fn iter_worker_progress(&self, now: Now) -> impl Iterator<Item = &WorkerProgress> {
         self.iter_responsive(Role::Worker, now).map(|(_, member)| &member.progress)
+    }
+
+    /// Returns whether there are responsive workers, and all of them have shown that they use cell patches.
+    pub fn uses_cell_patches(&self, now: Now) -> bool {
+        self.iter_worker_progress(now).map(|worker| worker.uses_cell_patches).min().unwrap_or(false)
     }
 
     pub fn get_silence_timeout(&self) -> Duration {

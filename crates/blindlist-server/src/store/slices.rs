@@ -8,7 +8,7 @@ use blindlist_protocol::messages::ObjectName;
 use blindlist_protocol::{NodeId, OperatorSettings, Role, STORE_QUORUM, Trust, WorkerAssignment, encode};
 use blindlist_runtime::Time;
 use blindlist_scan::{SliceSpec, encode_slice, encode_slice_patch, patch_encoded_slice};
-use blindlist_table::{NODE_SIZE, ROW_SIZE};
+use blindlist_table::{CellPatch, NODE_SIZE, ROW_SIZE};
 
 use crate::replica::Replica;
 use crate::replica::list::{List, ListSummary};
@@ -26,6 +26,8 @@ const COMPRESSION_OVERHEAD: f64 = 0.05;
 
 /// The bytes that the index and the Merkle nodes of a changed row add to a patch, on average.
 const ROW_CHANGE_OVERHEAD: usize = 128;
+/// What a busy worker needs for each changed row of a cell patch: about three times the CPU time of its expansion.
+const ROW_EXPANSION_TIME: Duration = Duration::from_micros(20);
 
 /// An object's name and the index in its cell of the first worker that holds those slices. All cells share the objects.
 type ObjectKey = (ObjectName, usize);
@@ -62,6 +64,7 @@ impl SliceServer {
         let (cache, key) = match (node.role, name) {
             (Role::Worker, ObjectName::Slice { .. }) => (&mut self.slices, (name, worker_index)),
             (Role::Worker, ObjectName::SlicePatches { .. }) => (&mut self.patches, (name, worker_index)),
+            (Role::Worker, ObjectName::CellPatch { .. }) if self.assignment.is_pool() => (&mut self.patches, (name, 0)),
             (Role::Frontend, ObjectName::FilterDelta(_)) => (&mut self.patches, (name, 0)),
             (Role::Frontend, ObjectName::CertifiedManifest(number)) => {
                 return Some(create_object(encode(&*replica.history().get_entry(number)?.certified)));
@@ -115,24 +118,35 @@ fn estimate_download(settings: &OperatorSettings, summary: &ListSummary, row_cou
     (size, if row_count.is_none() { specs.len() } else { 1 })
 }
 
-/// Returns about how long one lane takes to bring a worker from the version `base_number` to `target_number`.
+/// Returns about how long a worker with one lane takes from the version `base_number` to `target_number`.
 pub(super) fn estimate_transfer_time(
     settings: &OperatorSettings,
     summary: &ListSummary,
     base_number: u64,
     target_number: u64,
+    uses_cell_patches: bool,
 ) -> Duration {
     let steps = || summary.get_steps_until(target_number).iter().filter(|step| step.id.number > base_number);
-    let tables = steps().filter(|step| step.row_count.is_none()).map(|_| None);
-    let patch = steps().filter_map(|step| step.row_count).reduce(usize::saturating_add).map(Some);
-    let count_ticks = |row_count| {
-        let (size, object_count) = estimate_download(settings, summary, row_count);
-        size.div_ceil(settings.worker_lane_bytes) + object_count * OBJECT_DELAY_TICKS
+    let multiply_time = |time: Duration, count: usize| time * u32::try_from(count).unwrap_or(u32::MAX);
+    let get_lane_time = |(size, object_count): (usize, usize)| {
+        let tick_count = size.div_ceil(settings.worker_lane_bytes) + object_count * OBJECT_DELAY_TICKS;
+        multiply_time(settings.control_interval(), tick_count)
     };
-    settings.control_interval() * u32::try_from(tables.chain(patch).map(count_ticks).sum::<usize>()).unwrap_or(u32::MAX)
+    let tables = steps().filter(|step| step.row_count.is_none());
+    let table_times = tables.map(|_| get_lane_time(estimate_download(settings, summary, None)));
+    let patch_time = steps().filter_map(|step| step.row_count).reduce(usize::saturating_add).map(|row_count| {
+        if !uses_cell_patches {
+            return get_lane_time(estimate_download(settings, summary, Some(row_count)));
+        }
+        get_lane_time((steps().map(|step| step.cell_patch_size).sum(), 1))
+            + multiply_time(ROW_EXPANSION_TIME, row_count)
+    });
+    table_times.chain(patch_time).sum()
 }
 
 /// Returns the changed rows from which a version is worth an object of its own.
+///
+/// The size of its XOR patches counts for a cell patch too, since the worker expands that into them.
 pub(super) fn get_large_row_count(settings: &OperatorSettings, summary: &ListSummary) -> usize {
     let (row_size, _) = estimate_download(settings, summary, Some(1));
     LARGE_PATCH_TICKS * settings.worker_lane_bytes / row_size.max(1)
@@ -174,6 +188,12 @@ fn encode_object(
             let (diffs, specs) = (list.get_diffs(base, target)?, list_specs(target)?);
             let patches = diffs.iter().flat_map(|diff| specs.iter().map(|spec| encode_slice_patch(diff, spec)));
             Some(SliceObject::encode_uncompressed(list.get_manifest(target)?, patches))
+        }
+        ObjectName::CellPatch { base, target } if base < target => {
+            let (diffs, manifest) = (list.get_diffs(base, target)?, list.get_manifest(target)?);
+            let patches = Vec::from_iter(diffs.iter().map(|diff| &diff.cells[..]));
+            let patch = CellPatch::concatenate(trust.get_layout(manifest).geometry, &patches).ok()?;
+            Some(SliceObject::encode_parts(manifest, &[&patch]))
         }
         ObjectName::FilterDelta(number) => list.get_filter_delta(number).map(<[u8]>::to_vec),
         _ => None,

@@ -133,7 +133,9 @@ impl StagingTracker {
         let refusal = staged.filter(|staged| base_number < staged.number).and_then(|_| check_limits(replica).err());
         let target = staged.filter(|_| !evicts_needed_table && refusal.is_none());
         let target_number = target.map_or(saved_number, |target| target.number);
-        let estimate_time = |first, last| estimate_transfer_time(&cells.settings, summary, first, last);
+        let uses_cell_patches = cells.uses_cell_patches(now);
+        let estimate_time =
+            |first, last| estimate_transfer_time(&cells.settings, summary, first, last, uses_cell_patches);
         let max_time = replica.trust().link_profile().freshness() / LONG_TRANSFER_DIVISOR;
         let is_long = estimate_time(saved_number, target_number) > max_time;
         self.follow_progress(base_number, estimate_time(base_number, saved_number), max_time, now.time);

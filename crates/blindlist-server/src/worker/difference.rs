@@ -36,7 +36,11 @@ impl Difference {
     }
 
     pub fn list_overlays(&self, slice_index: usize) -> Vec<&Overlay> {
-        self.0.iter().map(|step| &step.overlays[slice_index]).collect()
+        self.iter_overlays(slice_index).collect()
+    }
+
+    pub fn iter_overlays(&self, slice_index: usize) -> impl Iterator<Item = &Overlay> {
+        self.0.iter().map(move |step| &step.overlays[slice_index])
     }
 
     pub fn is_large(&self) -> bool {

@@ -5,6 +5,7 @@ mod base_selection;
 mod batch;
 mod difference;
 mod evaluator;
+mod expansion;
 mod file_writer;
 mod held_versions;
 mod load;

@@ -12,6 +12,7 @@ use blindlist_runtime::{Executor, Task, Time};
 use blindlist_scan::Slice;
 
 use super::assignments::Assignments;
+use super::expansion::expand_version;
 use super::file_writer::FileWriter;
 use super::held_versions::{HeldVersions, drop_in_job};
 use super::maintenance::{Corruption, Maintenance};
@@ -162,9 +163,9 @@ impl SliceSet {
     }
 
     pub fn write_request(&mut self, writer: &mut FrameWriter<'_>, store_index: usize) {
-        if self.assignments.has_store(store_index) {
-            let has_patch_target = self.patch_transfer.fetcher.get_name().is_some();
-            let transfer = if has_patch_target { &mut self.patch_transfer } else { &mut self.slice_transfer };
+        let has_patch_target = self.patch_transfer.fetcher.get_name().is_some();
+        let transfer = if has_patch_target { &mut self.patch_transfer } else { &mut self.slice_transfer };
+        if self.assignments.can_request(store_index, transfer.fetcher.get_name()) {
             transfer.fetcher.write_request(writer, store_index, self.lane_bytes[store_index]);
         }
     }
@@ -209,7 +210,7 @@ impl SliceSet {
         let bases =
             self.held.as_slice().iter().map(|held| held.id).filter(|&base| self.assignments.has_patches(base, target));
         let base = bases.min_by_key(|base| base.number.abs_diff(target.number))?;
-        Some(ObjectName::SlicePatches { base, target: self.assignments.limit_patch_target(base, target) })
+        Some(self.assignments.name_patch(base, self.assignments.limit_patch_target(base, target)))
     }
 
     fn can_download_table(&self, target: VersionId, assigned: &[VersionId]) -> bool {
@@ -274,21 +275,27 @@ impl SliceSet {
 
     fn start_build(&mut self, name: ObjectName, object: UnverifiedObject) {
         self.build_task = match name {
-            ObjectName::SlicePatches { base, target } => self.held.find_version(base).cloned().map(|base| {
-                let throttle = Arc::clone(&self.maintenance.throttle);
-                Task::spawn(&*self.executor, move || {
-                    build_from_object(object, target, |object| {
-                        let load_patches = |index, patches: &mut _| {
-                            base.table.format.decompress_patches(&object.parts, index, patches)
-                        };
-                        base.derive_version(object.manifest, &throttle, load_patches).map(BuildResult::Version)
-                    })
-                    .unwrap_or_else(|error| match base.table.verify_all_leaves() {
-                        Ok(()) => BuildResult::Invalid(name, error),
-                        Err(error) => BuildResult::Corrupt(Corruption { table: Arc::clone(&base.table), error }),
+            ObjectName::SlicePatches { base, target } | ObjectName::CellPatch { base, target } => {
+                self.held.find_version(base).cloned().map(|base| {
+                    let throttle = Arc::clone(&self.maintenance.throttle);
+                    Task::spawn(&*self.executor, move || {
+                        build_from_object(object, target, |object| {
+                            let load_patches = |index, patches: &mut _| {
+                                base.table.format.decompress_patches(&object.parts, index, patches).map(|()| None)
+                            };
+                            let version = match name {
+                                ObjectName::CellPatch { .. } => expand_version(&base, object, &throttle),
+                                _ => base.derive_version(object.manifest, &throttle, load_patches),
+                            };
+                            version.map(BuildResult::Version)
+                        })
+                        .unwrap_or_else(|error| match base.table.verify_all_leaves() {
+                            Ok(()) => BuildResult::Invalid(name, error),
+                            Err(error) => BuildResult::Corrupt(Corruption { table: Arc::clone(&base.table), error }),
+                        })
                     })
                 })
-            }),
+            }
             ObjectName::Slice { version, index } => {
                 let formats = self.maintenance.writer.files.formats.clone();
                 Some(Task::spawn(&*self.executor, move || {

@@ -9,7 +9,7 @@ use std::sync::{Arc, Mutex, MutexGuard, RwLock, RwLockReadGuard, Weak};
 use blindlist_dpf::Prg;
 use blindlist_protocol::{Manifest, VersionId};
 use blindlist_scan::{Overlay, Scanner, Slice, SliceSpec, encode_overlay_patch};
-use blindlist_table::is_large_change;
+use blindlist_table::{Node, is_large_change};
 
 use super::difference::{Difference, Step};
 use super::table_format::{TableError, TableFormat};
@@ -73,6 +73,14 @@ impl SliceView<'_> {
         self.slice.read_values(level, first_index, values);
         for overlay in self.difference.list_overlays(self.slice_index) {
             overlay.xor_values(level, first_index, values);
+        }
+    }
+
+    /// As [`Slice::read_value`].
+    pub fn read_value(&self, level: u32, index: usize, offset: usize, value: &mut [u8]) {
+        self.slice.read_value(level, index, offset, value);
+        for overlay in self.difference.iter_overlays(self.slice_index) {
+            overlay.xor_value(level, index, offset, value);
         }
     }
 }
@@ -180,15 +188,16 @@ impl VersionSlices {
     /// Returns the version of `manifest`, after verifying the paths that its patches from this version change.
     ///
     /// `load_patches` replaces the contents of its buffers with the patches of a slice. It is called in slice order.
+    /// If it has hashed the changed paths itself, it returns their root.
     pub fn derive_version(
         &self,
         manifest: Manifest,
         throttle: &Throttle,
-        mut load_patches: impl FnMut(usize, &mut Vec<Vec<u8>>) -> Result<(), TableError>,
+        mut load_patches: impl FnMut(usize, &mut Vec<Vec<u8>>) -> Result<Option<Node>, TableError>,
     ) -> Result<Arc<Self>, TableError> {
         let (format, mut buffers) = (&self.table.format, Vec::new());
         let create_overlay = |(slice_index, &spec): (usize, &SliceSpec)| {
-            load_patches(slice_index, &mut buffers)?;
+            let hashed_root = load_patches(slice_index, &mut buffers)?;
             let patches = Vec::from_iter(buffers.iter().map(Vec::as_slice));
             let overlay = Overlay::new(format.backend, spec, &patches)?;
             if format.has_whole_rows && is_large_change(overlay.count_rows(), spec.leaves().len()) {
@@ -199,8 +208,9 @@ impl VersionSlices {
                 parent.read_values(level, first_index, values);
                 overlay.xor_values(level, first_index, values);
             };
-            format.verify_slice(slice_index, Some(&manifest), |root| {
-                verify_patches(parent.spec(), read_values, &patches, root)
+            format.verify_slice(slice_index, Some(&manifest), |root| match hashed_root {
+                Some(hashed_root) => hashed_root == *root,
+                None => verify_patches(parent.spec(), read_values, &patches, root),
             })?;
             Ok(overlay)
         };

@@ -57,6 +57,23 @@ fn resize_behind_updates_that_the_workers_still_fetch_costs_no_slot() -> TestRes
     check_updates_cost_no_slot(parameters, &[Changes(200), Changes(200), Resize(12_000)])
 }
 
+/// The XOR patches of these updates take twice the timeout.
+#[test]
+fn large_updates_in_a_row_reach_a_pool_in_about_the_time_of_their_deltas() -> TestResult {
+    let mut simulation = Simulation::start_with_full_table(10, Parameters::for_transfers(4, true, NARROW_RATIO))?;
+    simulation.run_for(30 * SECOND)?;
+    let workers = simulation.cluster().list_nodes(Operator::A, Role::Worker);
+    for _ in 0..3 {
+        simulation.run_updates(&[Changes(200)])?;
+        let number = simulation.get_saved_version();
+        simulation.wait_until("version on all workers", simulation.get_transfer_time() / 40, |simulation| {
+            let get_status = |&host: &usize| simulation.cluster().get_worker_status(host).unwrap();
+            workers.iter().map(get_status).all(|status| status.held_versions.last() >= Some(&number))
+        })?;
+    }
+    simulation.finish()
+}
+
 #[test]
 fn resize_that_is_saved_at_once_evicts_no_table_in_use() -> TestResult {
     let mut parameters = Parameters::for_transfers(4, false, 3.0);

@@ -104,8 +104,13 @@ impl Fixture {
     fn derive_version(&self, parent: &VersionSlices, diff: &TableDiff) -> Result<Arc<VersionSlices>, TableError> {
         parent.derive_version(self.manifest.clone(), &self.throttle, |slice_index, patches| {
             *patches = vec![encode_slice_patch(diff, &self.format.specs[slice_index])];
-            Ok(())
+            Ok(None)
         })
+    }
+
+    fn expand_version(&self, parent: &VersionSlices, parts: &[&[u8]]) -> Result<Arc<VersionSlices>, TableError> {
+        let object = crate::SliceObject { manifest: self.manifest.clone(), parts: parts.to_vec() };
+        crate::worker::expansion::expand_version(parent, object, &self.throttle)
     }
 
     fn save_slice(&self, table: &Table, index: usize) -> std::io::Result<()> {
@@ -325,6 +330,39 @@ fn patches_that_do_not_yield_the_roots_are_rejected() {
         assert!(matches!(fixture.derive_version(&base, &wrong_diff), Err(TableError::Mismatch { .. })));
     }
     fixture.derive_version(&base, &diff).unwrap();
+}
+
+#[test]
+fn cell_patches_yield_exact_slices_whichever_version_is_the_base() {
+    let mut fixture = Fixture::new(true);
+    // In a nearly full table, additions move records between all partitions.
+    (0..12).for_each(|_| drop(fixture.publish_version(2500)));
+    let mut versions = vec![fixture.create_table()];
+    for addition_count in [1500, 0, 20, 1500, 1, 1500] {
+        let diff = fixture.publish_version(addition_count);
+        versions.push(fixture.expand_version(versions.last().unwrap(), &[&diff.cells]).unwrap());
+        versions[versions.len() / 2 - 1].rebase_table(&fixture.throttle, false).unwrap();
+    }
+    versions.last().unwrap().rebase_table(&fixture.throttle, false).unwrap();
+    for (index, spec) in fixture.format.specs.iter().enumerate() {
+        assert!(versions[0].table.read_slice(index).encode() == encode_slice(&fixture.list, spec), "index={index}");
+    }
+}
+
+#[test]
+fn cell_patches_that_do_not_yield_the_roots_are_rejected() {
+    let mut fixture = Fixture::new(true);
+    let (base, cells) = (fixture.create_table(), fixture.publish_version(5).cells);
+    for offset in 0..cells.len() {
+        let mut wrong_cells = cells.clone();
+        wrong_cells[offset] ^= 1;
+        assert!(fixture.expand_version(&base, &[&wrong_cells]).is_err(), "offset={offset}");
+        assert!(fixture.expand_version(&base, &[&cells[..offset]]).is_err(), "offset={offset}");
+    }
+    assert!(fixture.expand_version(&base, &[]).is_err() && fixture.expand_version(&base, &[&cells, &[]]).is_err());
+    fixture.expand_version(&base, &[&cells]).unwrap();
+    let coded = Fixture::new(false);
+    assert!(matches!(coded.expand_version(&coded.create_table(), &[&[]]), Err(TableError::Malformed)));
 }
 
 #[test]
