@@ -3,20 +3,19 @@
 //!
 //! compare THREADS ROUNDS MIX...
 //!
-//! A mix such as `900+600L+36s` has the keys of each version in a stripe. `s` is an overlay of 750 changes, and `L` one of
-//! 300,000. As in a worker of eight threads, each thread has 512 leaves. `STRIPE_COUNT=1` scans whole records.
+//! A mix such as `900+600L+36Ls` has the keys of each version in a stripe, and its overlays: `s` for 750 changes, and `L`
+//! for 300,000. Versions share the overlays that have the same letter at the same position. As in a worker of eight
+//! threads, each thread has 512 leaves. `STRIPE_COUNT=1` scans whole records, and `DATA_SHARDS=13` a coded slice.
+
+use std::collections::{BTreeMap, BTreeSet};
 
 use blindlist_dpf::{Prg, get_key_size};
 use blindlist_table::{Geometry, Stripe, TableDiff};
 use rand_chacha::ChaCha8Rng;
 use rand_chacha::rand_core::{Rng, SeedableRng};
 
-const MAX_VERSION_COUNT: usize = 5;
-/// The letter of each size of overlay, and its changed rows in 100 leaves.
-const OVERLAY_SIZES: [(char, usize); 2] = [('s', 42), ('L', 14_600)];
-
-/// For each list version, its key count and its index in [`OVERLAY_SIZES`].
-type Mix = Vec<(usize, Option<usize>)>;
+/// For each list version, its key count and the letters of its overlays.
+type Mix = Vec<(usize, String)>;
 /// Takes the keys. Returns the answers and the CPU seconds.
 type Scan = Box<dyn Fn(&[u8], &Mix) -> (Vec<u8>, f64)>;
 
@@ -26,7 +25,7 @@ unsafe extern "C" {
 }
 
 /// Returns the body of a patch that changes one record in each of `row_count` rows.
-fn create_patch(geometry: Geometry, stripe: Stripe, leaf_count: usize, row_count: usize, seed: u64) -> Vec<u8> {
+fn create_patch(geometry: Geometry, [row_size, cell_size, node_size]: [usize; 3], leaf_count: usize, row_count: usize, seed: u64) -> Vec<u8> {
     let mut random = ChaCha8Rng::seed_from_u64(seed);
     let rows = Vec::from_iter((0..row_count).map(|_| random.next_u32() % (1024 * leaf_count as u32)));
     let mut patch = Vec::new();
@@ -36,9 +35,9 @@ fn create_patch(geometry: Geometry, stripe: Stripe, leaf_count: usize, row_count
         indices.dedup();
         patch.extend([indices.len() as u32].iter().chain(&indices).flat_map(|value| value.to_le_bytes()));
         for _ in indices {
-            let mut value = vec![0; if level == 0 { stripe.row_size() } else { 32 }];
-            let start = random.next_u32() as usize % 4 * stripe.cell_size() * usize::from(level == 0);
-            random.fill_bytes(value[start..].chunks_mut(stripe.cell_size()).next().unwrap());
+            let mut value = vec![0; if level == 0 { row_size } else { node_size }];
+            let start = random.next_u32() as usize % row_size.div_ceil(cell_size) * cell_size * usize::from(level == 0);
+            random.fill_bytes(value[start..].chunks_mut(cell_size).next().unwrap());
             patch.extend(value);
         }
     }
@@ -49,26 +48,27 @@ macro_rules! list_versions {
     ($($name:ident)*) => {[$((stringify!($name), (|geometry, thread_count, mixes| {
         use $name::*;
         let backend = std::env::var("BACKEND").map_or(Backend::detect(), |name| name.parse().unwrap());
-        let stripe = Stripe::new(std::env::var("STRIPE_COUNT").map_or(4, |count| count.parse().unwrap()), 0);
-        let spec = Coding::new(geometry, 1, 0, 4 / thread_count.min(2)).unwrap().with_stripe(stripe).get_slice_spec(0);
+        let read_count = |name, default| std::env::var(name).map_or(default, |count| count.parse().unwrap());
+        let stripe = Stripe::new(read_count("STRIPE_COUNT", 4), 0);
+        let coding = Coding::new(geometry, read_count("DATA_SHARDS", 1).into(), 0, 4 / thread_count.min(2)).unwrap();
+        let spec = coding.with_stripe(stripe).get_slice_spec(0);
         let empty_diff = TableDiff { stripes: vec![Default::default(); 4], ..Default::default() };
         let header = &encode_slice_patch(&empty_diff, &spec)[..20];
         let mut encoded = [b"BLSL", &header[4..]].concat();
         encoded.resize(spec.encoded_size(), 0);
         ChaCha8Rng::seed_from_u64(1).fill_bytes(&mut encoded[header.len()..]);
-        let create_overlay = |version: usize, size: usize| {
-            let leaf_count = spec.leaves().len();
-            let body = create_patch(geometry, stripe, leaf_count, leaf_count * OVERLAY_SIZES[size].1 / 100, version as u64);
-            Overlay::new(backend, spec, &[&[header, &body].concat()]).unwrap()
+        let create_overlay = |(position, letter): (usize, char)| {
+            let (leaf_count, coding) = (spec.leaves().len(), spec.coding());
+            let row_count = leaf_count * if letter == 'L' { 14_600 } else { 42 } / 100;
+            let sizes = [coding.get_width(0), stripe.cell_size(), coding.get_width(1)];
+            let body = create_patch(geometry, sizes, leaf_count, row_count, position as u64);
+            ((position, letter), Overlay::new(backend, spec, &[&[header, &body].concat()]).unwrap())
         };
         let slices = Vec::from_iter((0..thread_count.div_ceil(2)).map(|_| {
-            let overlays: [[_; 2]; MAX_VERSION_COUNT] = std::array::from_fn(|version| std::array::from_fn(|size| {
-                let is_used = mixes.iter().any(|mix| mix.get(version).is_some_and(|run| run.1 == Some(size)));
-                is_used.then(|| create_overlay(version, size))
-            }));
-            (Slice::load(backend, spec, &encoded).unwrap(), overlays)
+            let names = BTreeSet::from_iter(mixes.iter().flatten().flat_map(|run| run.1.char_indices()));
+            (Slice::load(backend, spec, &encoded).unwrap(), BTreeMap::from_iter(names.into_iter().map(create_overlay)))
         }));
-        let prgs: [_; MAX_VERSION_COUNT] = std::array::from_fn(|version| Prg::derive(&[version as u8; 32]));
+        let prgs = Vec::from_iter((0..=u8::MAX).map(|version| Prg::derive(&[version; 32])));
         let (key_size, answer_size) = (get_key_size(geometry.row_count()), spec.coding().slice_answer_size());
         let scanner = Scanner::new(thread_count, || {});
         Box::new(move |keys, mix| {
@@ -76,9 +76,9 @@ macro_rules! list_versions {
             let (mut parts, mut runs) = (answers.chunks_mut(answer_size), Vec::new());
             for (slice, overlays) in &slices {
                 let mut keys = keys;
-                for (version, &(count, size)) in mix.iter().enumerate() {
+                for (version, &(count, ref letters)) in mix.iter().enumerate() {
                     let (keys, answers) = (keys.split_off(..count * key_size).unwrap(), parts.by_ref().take(count).collect());
-                    let overlays = Vec::from_iter(size.and_then(|size| overlays[version][size].as_ref()));
+                    let overlays = Vec::from_iter(letters.char_indices().map(|name| &overlays[&name]));
                     runs.push(KeyRun { slice, prg: &prgs[version], overlays, keys, answers });
                 }
             }
@@ -92,8 +92,8 @@ macro_rules! list_versions {
 
 fn parse_mix(text: &str) -> Mix {
     let parse_run = |run: &str| {
-        let size = OVERLAY_SIZES.iter().position(|&(letter, _)| run.ends_with(letter));
-        (run.trim_end_matches(char::is_alphabetic).parse().unwrap(), size)
+        let (count, letters) = run.split_at(run.find(char::is_alphabetic).unwrap_or(run.len()));
+        (count.parse().unwrap(), letters.to_string())
     };
     text.split('+').map(parse_run).collect()
 }

@@ -1,12 +1,16 @@
 //! The difference between two versions of a slice, as small dense matrices of the changed rows and nodes.
 
+mod band;
 mod read;
 
-use std::ops::Range;
+use blindlist_table::LEAF_LEVELS;
 
+use self::band::BandBuilder;
+pub(crate) use self::band::{Band, split_groups};
 pub use self::read::encode_overlay_patch;
+use crate::buffer::Buffer;
 use crate::format::{PatchLevel, parse_patches};
-use crate::layout::{GROUP_ROW_COUNT, Layout, STRIPE_WIDTH, Segment, TOP_LEVEL, Word};
+use crate::layout::{Layout, Segment, TOP_LEVEL, Word};
 use crate::packing::{WordFormat, is_zero};
 use crate::top_levels::TopLevels;
 use crate::{Backend, SliceError, SliceSpec, xor_into};
@@ -14,9 +18,6 @@ use crate::{Backend, SliceError, SliceSpec, xor_into};
 /// From this many changed rows on, an overlay has all Merkle nodes below the top instead of bands of the changed ones.
 /// They take a tenth of the memory of a stripe, and a scan adds them to a leaf's own once for all keys.
 const MIN_DENSE_ROWS_PER_LEAF: usize = 32;
-
-/// For each row of a group of a [`Band`], its index in the leaf's segment.
-pub(crate) type GroupRows = [u16; GROUP_ROW_COUNT];
 
 /// The XOR of some patches of one slice, laid out for scanning.
 ///
@@ -28,8 +29,10 @@ pub struct Overlay {
     layout: Layout,
     row_count: usize,
     bands: Vec<Band>,
-    /// For each leaf, the words of [`Layout::inner_node_words`]. It is empty if those levels have bands instead.
-    nodes: Vec<Word>,
+    /// The words of [`Layout::inner_node_words`] that each leaf has, or 0 if those levels have bands instead.
+    leaf_node_word_count: usize,
+    /// Those nodes, and then the words of each band.
+    buffer: Buffer,
 }
 
 impl Overlay {
@@ -39,43 +42,41 @@ impl Overlay {
             return Err(SliceError::UnsupportedBackend(backend));
         }
         let patch_levels = parse_patches(&spec, patches)?;
-        let layout = Layout::new(&spec.coding());
-        let mut overlay = Self { backend, spec, layout, row_count: 0, bands: Vec::new(), nodes: Vec::new() };
+        let (layout, format) = (Layout::new(&spec.coding()), backend.word_format());
         let row_entry_count: usize =
             patch_levels.iter().filter(|level| level.level == 0).map(PatchLevel::count_entries).sum();
-        if row_entry_count >= MIN_DENSE_ROWS_PER_LEAF * spec.leaves().len() {
-            overlay.nodes = pack_nodes(backend.word_format(), spec, &layout, &patch_levels);
-        }
-        for segment in layout.segments {
-            if !overlay.nodes.is_empty() && (1..TOP_LEVEL).contains(&segment.level) {
-                continue;
-            }
+        let has_dense_nodes = row_entry_count >= MIN_DENSE_ROWS_PER_LEAF * spec.leaves().len();
+        let (mut builders, mut row_count) = (Vec::new(), 0);
+        for segment in &layout.segments[..if has_dense_nodes { 1 } else { TOP_LEVEL as usize }] {
             // A change usually affects one record of a row, so each record's columns have a band of their own.
-            let starts: Vec<usize> = match segment.level {
-                0 => (0..segment.width).step_by(spec.coding().stripe().cell_size()).collect(),
-                TOP_LEVEL if layout.is_wide() => vec![0, layout.ancestor_column],
-                _ => vec![0],
-            };
-            let ends = starts[1..].iter().chain([&segment.width]);
-            let mut builders: Vec<BandBuilder> = starts
-                .iter()
-                .zip(ends)
-                .map(|(&start, &end)| BandBuilder::new(&overlay, &segment, start..end))
-                .collect();
-            let add_row = |index: usize, difference: &[u8]| {
-                overlay.row_count += usize::from(segment.level == 0 && !is_zero(difference));
-                for builder in &mut builders {
+            let width = if segment.level == 0 { spec.coding().stripe().cell_size() } else { segment.width };
+            let first_builder = builders.len();
+            for start in (0..segment.width).step_by(width) {
+                builders.push(BandBuilder::new(format, spec, segment.level, start..segment.width.min(start + width)));
+            }
+            visit_changed_rows(segment, &patch_levels, |index, difference| {
+                row_count += usize::from(segment.level == 0 && !is_zero(difference));
+                for builder in &mut builders[first_builder..] {
                     builder.add_row(index / segment.row_count(), index % segment.row_count(), difference);
                 }
-            };
-            match segment.level {
-                TOP_LEVEL => visit_top_rows(spec, &segment, &patch_levels, add_row),
-                _ => visit_changed_rows(&segment, &patch_levels, add_row),
-            }
-            let bands = builders.into_iter().map(|builder| builder.finish_band(spec.leaves().end));
-            overlay.bands.extend(bands.filter(|band| !band.rows.is_empty()));
+            });
         }
-        Ok(overlay)
+        builders.extend(collect_top_rows(format, spec, &layout, &patch_levels));
+        let band_words = Vec::from_iter(builders.into_iter().filter_map(BandBuilder::finish_band));
+
+        let leaf_node_word_count = if has_dense_nodes { layout.inner_node_words().len() } else { 0 };
+        let mut word_offset = spec.leaves().len() * leaf_node_word_count;
+        let word_count = word_offset + band_words.iter().map(|(_, words)| words.len()).sum::<usize>();
+        let (mut buffer, mut bands) = (Buffer::new(word_count * size_of::<Word>())?, Vec::new());
+        let buffer_words = buffer.as_chunks_mut().0;
+        pack_nodes(format, spec, &layout, &patch_levels, &mut buffer_words[..word_offset]);
+        for (mut band, words) in band_words {
+            buffer_words[word_offset..][..words.len()].copy_from_slice(&words);
+            band.word_offset = word_offset;
+            word_offset += words.len();
+            bands.push(band);
+        }
+        Ok(Self { backend, spec, layout, row_count, bands, leaf_node_word_count, buffer })
     }
 
     /// Returns the backend of the slices that this overlay can be scanned with.
@@ -90,10 +91,7 @@ impl Overlay {
 
     /// Returns the bytes of memory that the overlay occupies.
     pub fn memory_size(&self) -> usize {
-        let get_size = |band: &Band| {
-            size_of_val(&band.first_groups[..]) + size_of_val(&band.rows[..]) + size_of_val(&band.words[..])
-        };
-        self.bands.iter().map(get_size).sum::<usize>() + size_of_val(&self.nodes[..])
+        self.bands.iter().map(Band::index_size).sum::<usize>() + self.buffer.len()
     }
 
     /// Returns the number of table rows that the overlay changes.
@@ -107,13 +105,19 @@ impl Overlay {
 
     /// Returns whether the levels between the rows and the top have [`Self::get_nodes`] instead of bands.
     pub(crate) fn has_dense_nodes(&self) -> bool {
-        !self.nodes.is_empty()
+        self.leaf_node_word_count > 0
     }
 
     /// Returns the differences of the [`Layout::inner_node_words`] of `leaf`.
     pub(crate) fn get_nodes(&self, leaf: usize) -> &[Word] {
-        let word_count = self.nodes.len() / self.spec.leaves().len();
-        &self.nodes[(leaf - self.spec.leaves().start) * word_count..][..word_count]
+        let start = (leaf - self.spec.leaves().start) * self.leaf_node_word_count;
+        &self.buffer.as_chunks().0[start..][..self.leaf_node_word_count]
+    }
+
+    /// Returns the words of `group` of `band`, which is one of [`Self::bands`].
+    #[inline(always)]
+    pub(crate) fn get_group(&self, band: &Band, group: usize) -> &[Word] {
+        &self.buffer.as_chunks().0[band.word_offset + group * band.stored_width()..][..band.stored_width()]
     }
 }
 
@@ -127,10 +131,9 @@ impl std::fmt::Debug for Overlay {
     }
 }
 
-/// Returns the differences of the [`Layout::inner_node_words`] of every leaf.
-fn pack_nodes(format: WordFormat, spec: SliceSpec, layout: &Layout, patch_levels: &[PatchLevel]) -> Vec<Word> {
+/// Adds the differences of the [`Layout::inner_node_words`] of each leaf to `nodes`, which may be empty.
+fn pack_nodes(format: WordFormat, spec: SliceSpec, layout: &Layout, patch_levels: &[PatchLevel], nodes: &mut [Word]) {
     let word_range = layout.inner_node_words();
-    let mut nodes = vec![Word::default(); spec.leaves().len() * word_range.len()];
     for (leaf, words) in spec.leaves().zip(nodes.chunks_mut(word_range.len())) {
         for patch_level in patch_levels.iter().filter(|patch_level| (1..TOP_LEVEL).contains(&patch_level.level)) {
             let segment = layout.segments[patch_level.level as usize];
@@ -138,7 +141,6 @@ fn pack_nodes(format: WordFormat, spec: SliceSpec, layout: &Layout, patch_levels
             segment.xor_entries(format, leaf, patch_level, words);
         }
     }
-    nodes
 }
 
 /// Calls `visit` with the index and the combined difference of each value of a segment below the top, in index order.
@@ -154,136 +156,22 @@ fn visit_changed_rows(segment: &Segment, patch_levels: &[PatchLevel], mut visit:
     }
 }
 
-/// As [`visit_changed_rows`], for every row of the top segment.
-fn visit_top_rows(
+/// Returns the bands of the top segment: its levels below [`LEAF_LEVELS`], and one row of each leaf for the others.
+fn collect_top_rows(
+    format: WordFormat,
     spec: SliceSpec,
-    segment: &Segment,
+    layout: &Layout,
     patch_levels: &[PatchLevel],
-    mut visit: impl FnMut(usize, &[u8]),
-) {
-    let (top_levels, mut rows) = (TopLevels::from_patches(spec, patch_levels), vec![0; segment.encoded_size()]);
+) -> [BandBuilder; 2] {
+    let (segment, top_levels) = (&layout.segments[TOP_LEVEL as usize], TopLevels::from_patches(spec, patch_levels));
+    let inner_width = spec.coding().get_answer_offset(LEAF_LEVELS) - segment.answer_offset;
+    let mut inner = BandBuilder::new(format, spec, TOP_LEVEL, 0..inner_width);
+    let mut ancestors = BandBuilder::new(format, spec, LEAF_LEVELS, 0..segment.width - inner_width);
+    let mut rows = vec![0; segment.encoded_size()];
     for leaf in spec.leaves() {
         top_levels.gather_rows(leaf, &mut rows);
-        (leaf * segment.row_count()..).zip(rows.chunks(segment.width)).for_each(|(index, row)| visit(index, row));
+        rows.chunks(segment.width).enumerate().for_each(|(row, difference)| inner.add_row(leaf, row, difference));
+        ancestors.add_row(leaf, 0, &rows[inner_width..]);
     }
-}
-
-/// Some columns of one segment, with only the rows that are not zero there. Zero rows pad each leaf to whole groups.
-pub(crate) struct Band {
-    pub level: u32,
-    /// Whether the columns start at [`Layout::ancestor_column`]. One group then stands for both groups of a leaf.
-    pub has_ancestors: bool,
-    /// Offset of the first column in a slice answer.
-    pub answer_offset: usize,
-    pub stripe_count: usize,
-    /// The most groups of any leaf.
-    pub max_leaf_group_count: usize,
-    first_leaf: usize,
-    /// The first group of each leaf, and then the number of groups.
-    first_groups: Vec<usize>,
-    rows: Vec<GroupRows>,
-    /// `[group][column]`.
-    words: Vec<Word>,
-}
-
-impl Band {
-    /// Returns the number of columns, which are padded with zeros to whole stripes.
-    #[inline(always)]
-    pub fn stored_width(&self) -> usize {
-        self.stripe_count * STRIPE_WIDTH
-    }
-
-    /// Returns the rows of each group of `leaf`.
-    #[inline(always)]
-    pub fn get_rows(&self, leaf: usize) -> &[GroupRows] {
-        &self.rows[self.get_groups(leaf)]
-    }
-
-    /// Returns the words of `leaf`: `[group][column]`.
-    #[inline(always)]
-    pub fn get_words(&self, leaf: usize) -> &[Word] {
-        let groups = self.get_groups(leaf);
-        &self.words[groups.start * self.stored_width()..groups.end * self.stored_width()]
-    }
-
-    #[inline(always)]
-    fn get_groups(&self, leaf: usize) -> Range<usize> {
-        self.first_groups[leaf - self.first_leaf]..self.first_groups[leaf - self.first_leaf + 1]
-    }
-}
-
-struct BandBuilder {
-    band: Band,
-    format: WordFormat,
-    columns: Range<usize>,
-    /// The incomplete group: its rows' indices and their consecutive values.
-    pending_rows: Vec<u16>,
-    pending_values: Vec<u8>,
-}
-
-impl BandBuilder {
-    fn new(overlay: &Overlay, segment: &Segment, columns: Range<usize>) -> Self {
-        let band = Band {
-            level: segment.level,
-            has_ancestors: segment.level == TOP_LEVEL && columns.start > 0,
-            answer_offset: segment.answer_offset + columns.start,
-            stripe_count: columns.len().div_ceil(STRIPE_WIDTH),
-            max_leaf_group_count: 0,
-            first_leaf: overlay.spec.leaves().start,
-            first_groups: vec![0],
-            rows: Vec::new(),
-            words: Vec::new(),
-        };
-        Self {
-            band,
-            format: overlay.backend.word_format(),
-            columns,
-            pending_rows: Vec::new(),
-            pending_values: Vec::new(),
-        }
-    }
-
-    /// Adds this band's columns of the `difference` of `row` in `leaf`. No earlier call had a later leaf.
-    fn add_row(&mut self, leaf: usize, row: usize, difference: &[u8]) {
-        let values = &difference[self.columns.clone()];
-        if (self.band.has_ancestors && row >= GROUP_ROW_COUNT) || is_zero(values) {
-            return;
-        }
-        self.finish_leaves(leaf);
-        self.pending_rows.push(row as u16);
-        self.pending_values.extend_from_slice(values);
-        if self.pending_rows.len() == GROUP_ROW_COUNT {
-            self.finish_group();
-        }
-    }
-
-    fn finish_band(mut self, end_leaf: usize) -> Band {
-        self.finish_leaves(end_leaf);
-        self.band.rows.shrink_to_fit();
-        self.band.words.shrink_to_fit();
-        self.band
-    }
-
-    /// Completes the leaves before `end_leaf`.
-    fn finish_leaves(&mut self, end_leaf: usize) {
-        for leaf in self.band.first_leaf + self.band.first_groups.len() - 1..end_leaf {
-            if !self.pending_rows.is_empty() {
-                self.finish_group();
-            }
-            self.band.first_groups.push(self.band.rows.len());
-            self.band.max_leaf_group_count = self.band.max_leaf_group_count.max(self.band.get_groups(leaf).len());
-        }
-    }
-
-    fn finish_group(&mut self) {
-        self.band.rows.push(std::array::from_fn(|row| self.pending_rows.get(row).copied().unwrap_or(0)));
-        self.pending_values.resize(GROUP_ROW_COUNT * self.columns.len(), 0);
-        for first_column in (0..self.columns.len()).step_by(STRIPE_WIDTH) {
-            let mut words = [Word::default(); STRIPE_WIDTH];
-            self.format.pack_stripe(&self.pending_values, first_column, &mut words);
-            self.band.words.extend(words);
-        }
-        self.pending_rows.clear();
-        self.pending_values.clear();
-    }
+    [inner, ancestors]
 }

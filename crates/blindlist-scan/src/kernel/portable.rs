@@ -1,11 +1,12 @@
 //! The kernel for any CPU: one AND and one XOR for each key and word, in loops that the compiler vectorizes.
 
 use blindlist_dpf::{KeyView, Prg};
+use blindlist_table::LEAF_LEVELS;
 
 use super::{Kernel, Key, KeyBlock, get_path_steps};
 use crate::buffer::Buffer;
-use crate::layout::{GROUP_ROW_COUNT, LEAF_GROUP_COUNT, STRIPE_WIDTH, Word};
-use crate::overlay::Band;
+use crate::layout::{GROUP_ROW_COUNT, LEAF_GROUP_COUNT, STRIPE_WIDTH, TOP_LEVEL, Word};
+use crate::overlay::{Band, split_groups};
 use crate::{Overlay, Slice};
 
 pub(crate) struct Portable;
@@ -85,22 +86,26 @@ fn multiply_leaf(
                 }
             }
         }
-        for band in overlays.iter().flat_map(|overlay| overlay.bands()).filter(|band| band.level == segment.level) {
-            multiply_band(band, leaf, masks, answer);
+        for overlay in overlays {
+            for band in overlay.bands().iter().filter(|band| band.level.min(TOP_LEVEL) == segment.level) {
+                multiply_band(overlay, band, leaf, masks, answer);
+            }
         }
         let (low_half, high_half) = masks.split_at_mut(masks.len() / 2);
         low_half.iter_mut().zip(high_half).for_each(|(low, high)| *low ^= *high);
     }
 }
 
-fn multiply_band(band: &Band, leaf: usize, masks: &[u64], answer: &mut [u8]) {
-    let folded = band.has_ancestors.then(|| [masks[0] ^ masks[1]]);
-    let masks = folded.as_ref().map_or(masks, |folded| folded);
-    let get_mask =
-        |row: u16| masks[usize::from(row) / GROUP_ROW_COUNT].to_le_bytes()[usize::from(row) % GROUP_ROW_COUNT];
-    for (rows, words) in band.get_rows(leaf).iter().zip(band.get_words(leaf).chunks(band.stored_width())) {
-        let mask = u64::from_le_bytes(rows.map(get_mask));
-        for (byte, &word) in answer[band.answer_offset..].iter_mut().zip(words) {
+fn multiply_band(overlay: &Overlay, band: &Band, leaf: usize, masks: &[u64], answer: &mut [u8]) {
+    let get_mask = |row: usize| match band.level {
+        LEAF_LEVELS => fold_bytes(masks[0] ^ masks[1]),
+        _ => masks[row / GROUP_ROW_COUNT].to_le_bytes()[row % GROUP_ROW_COUNT],
+    };
+    for (group, positions) in split_groups(band.get_positions(leaf)) {
+        let mut mask = [0; GROUP_ROW_COUNT];
+        positions.for_each(|position| mask[position % GROUP_ROW_COUNT] = get_mask(band.get_row(position)));
+        let mask = u64::from_le_bytes(mask);
+        for (byte, &word) in answer[band.answer_offset..].iter_mut().zip(overlay.get_group(band, group)) {
             *byte ^= fold_bytes(u64::from_le_bytes(word) & mask);
         }
     }

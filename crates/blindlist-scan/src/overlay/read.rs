@@ -2,12 +2,12 @@
 
 use std::ops::Range;
 
-use blindlist_table::{LEAF_ROWS, NODE_SIZE};
+use blindlist_table::{LEAF_LEVELS, LEAF_ROWS, NODE_SIZE};
 
-use super::{Band, Overlay};
+use super::{Band, Overlay, split_groups};
 use crate::format::{PATCH_MAGIC, encode_header};
 use crate::layout::{GROUP_ROW_COUNT, STRIPE_WIDTH, Segment, TOP_LEVEL};
-use crate::packing::{WordFormat, is_zero};
+use crate::packing::is_zero;
 use crate::{SliceSpec, xor_into};
 
 impl Overlay {
@@ -27,8 +27,8 @@ impl Overlay {
                 xor_into(values, &rows[first_row * width..]);
                 is_changed = true;
             }
-            for band in self.bands.iter().filter(|band| band.level == level.min(TOP_LEVEL)) {
-                is_changed |= band.xor_rows(format, leaf, first_row, first_column..first_column + width, values);
+            for band in self.find_bands(level) {
+                is_changed |= self.xor_rows(band, leaf, first_row, first_column..first_column + width, values);
             }
         }
         is_changed
@@ -45,16 +45,21 @@ impl Overlay {
             return xor_into(value, difference);
         }
         let first_column = self.spec.coding().get_answer_offset(level) + offset;
-        for band in self.bands.iter().filter(|band| band.level == level.min(TOP_LEVEL)) {
+        for band in self.find_bands(level) {
             let Some((columns, value_offset)) = band.intersect_columns(first_column..first_column + value.len()) else {
                 continue;
             };
-            // The padding of the last group follows any true row 0.
-            if let Some(position) = band.get_rows(leaf).as_flattened().iter().position(|&own| usize::from(own) == row) {
-                let words = &band.get_words(leaf)[position / GROUP_ROW_COUNT * band.stored_width()..];
+            if let Some(position) = band.find_position(leaf, row) {
+                let words = self.get_group(band, position / GROUP_ROW_COUNT);
                 format.xor_unpacked_row(position % GROUP_ROW_COUNT, &words[columns], &mut value[value_offset..]);
             }
         }
+    }
+
+    /// Returns the bands that may have columns of `level`.
+    fn find_bands(&self, level: u32) -> impl Iterator<Item = &Band> {
+        let band_level = if level >= LEAF_LEVELS { LEAF_LEVELS } else { level.min(TOP_LEVEL) };
+        self.bands.iter().filter(move |band| band.level == band_level)
     }
 
     /// Returns the segment of `level` within [`Self::get_nodes`], unless that level has bands.
@@ -64,6 +69,32 @@ impl Overlay {
             Segment { word_offset: segment.word_offset - self.layout.inner_node_words().start, ..segment }
         })
     }
+
+    /// XORs the answer `columns` of the rows that `band` has in `leaf` from `first_row` on into `values`. Returns whether it has any.
+    fn xor_rows(&self, band: &Band, leaf: usize, first_row: usize, columns: Range<usize>, values: &mut [u8]) -> bool {
+        let Some((own_columns, value_offset)) = band.intersect_columns(columns.clone()) else { return false };
+        let rows = first_row..first_row + values.len() / columns.len();
+        let mut group = Vec::new();
+        for (group_index, positions) in split_groups(band.get_positions(leaf)) {
+            if !positions.clone().any(|position| rows.contains(&band.get_row(position))) {
+                continue;
+            }
+            group.resize(GROUP_ROW_COUNT * band.stored_width(), 0);
+            for column in (own_columns.start / STRIPE_WIDTH * STRIPE_WIDTH..own_columns.end).step_by(STRIPE_WIDTH) {
+                let words = &self.get_group(band, group_index)[column..][..STRIPE_WIDTH];
+                self.backend.word_format().unpack_stripe(words, column, &mut group);
+            }
+            for position in positions {
+                let (row, difference) =
+                    (band.get_row(position), &group[position % GROUP_ROW_COUNT * band.stored_width()..]);
+                if rows.contains(&row) {
+                    let value = &mut values[(row - first_row) * columns.len() + value_offset..];
+                    xor_into(value, &difference[own_columns.clone()]);
+                }
+            }
+        }
+        !group.is_empty()
+    }
 }
 
 impl Band {
@@ -72,37 +103,6 @@ impl Band {
         let own_columns = columns.start.saturating_sub(self.answer_offset)
             ..columns.end.saturating_sub(self.answer_offset).min(self.stored_width());
         (!own_columns.is_empty()).then(|| (own_columns.clone(), self.answer_offset + own_columns.start - columns.start))
-    }
-
-    /// XORs the answer `columns` of the rows of `leaf` from `first_row` on into `values`. Returns whether it has any.
-    fn xor_rows(
-        &self,
-        format: WordFormat,
-        leaf: usize,
-        first_row: usize,
-        columns: Range<usize>,
-        values: &mut [u8],
-    ) -> bool {
-        let Some((own_columns, value_offset)) = self.intersect_columns(columns.clone()) else { return false };
-        let rows = first_row..first_row + values.len() / columns.len();
-        let mut group = Vec::new();
-        for (group_rows, words) in self.get_rows(leaf).iter().zip(self.get_words(leaf).chunks(self.stored_width())) {
-            let group_rows = group_rows.map(usize::from);
-            if !group_rows.iter().any(|row| rows.contains(row)) {
-                continue;
-            }
-            group.resize(GROUP_ROW_COUNT * self.stored_width(), 0);
-            for column in (own_columns.start / STRIPE_WIDTH * STRIPE_WIDTH..own_columns.end).step_by(STRIPE_WIDTH) {
-                format.unpack_stripe(&words[column..][..STRIPE_WIDTH], column, &mut group);
-            }
-            for (row, difference) in group_rows.iter().zip(group.chunks(self.stored_width())) {
-                if rows.contains(row) {
-                    let value = &mut values[(row - first_row) * columns.len() + value_offset..];
-                    xor_into(value, &difference[own_columns.clone()]);
-                }
-            }
-        }
-        !group.is_empty()
     }
 }
 

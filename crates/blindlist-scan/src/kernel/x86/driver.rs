@@ -4,13 +4,14 @@ use super::bands::{BandList, BandProducts};
 use super::expand::KeyVector;
 use super::overlay_keys::group_keys_by_overlay;
 use super::plan::Plan;
-use super::prefetch::{Prefetch, Region};
+use super::prefetch::{LookaheadPrefetch, Prefetch, Region};
 use super::rows::multiply_leaf;
 use super::strassen::StrassenProduct;
 use super::sums::Sums;
 use super::tail::{TailBuffer, TailList};
 use super::workspace::allocate_vectors;
 use super::{Simd, TILE_VECTOR_COUNT};
+use crate::Slice;
 use crate::buffer::Buffer;
 use crate::kernel::{CHUNK_KEY_COUNT, DEFAULT_BLOCK_KEY_COUNT, Kernel, KeyBlock};
 use crate::layout::{LEAF_GROUP_COUNT, Layout, STRIPE_WIDTH, TOP_LEVEL, Word};
@@ -37,8 +38,9 @@ impl<S: Simd> Kernel for S {
                         let words: Vec<&[Word]> = tile_leaves.iter().map(|&leaf| block.slice.get_leaf(leaf)).collect();
                         scan.bands.start_tile(tile_leaves);
                         scan.expand_tile(tile_leaves, &words);
-                        scan.bands.finish_tile(*self, &mut scan.sums);
+                        scan.list_next_regions(block.slice, tile_leaves);
                         scan.multiply_rows(&words);
+                        scan.bands.finish_tile(*self, &mut scan.sums);
                     }
                 }
                 scan.write_answers(block);
@@ -74,6 +76,7 @@ struct BlockScan<'a, S: Simd> {
     tail_buffers: Vec<TailBuffer<S>>,
     /// The operands of one stripe of the row product, for backends that convert them.
     stripe_buffer: Vec<S::Operand>,
+    lookahead: LookaheadPrefetch,
 }
 
 impl<'a, S: Simd> BlockScan<'a, S> {
@@ -119,6 +122,7 @@ impl<'a, S: Simd> BlockScan<'a, S> {
             tail_buffers: (0..plan.tile_leaf_count * tail_list.count_tails()).map(|_| TailBuffer::new()).collect(),
             tail_list,
             stripe_buffer: Vec::new(),
+            lookahead: LookaheadPrefetch::default(),
         }
     }
 
@@ -157,9 +161,8 @@ impl<'a, S: Simd> BlockScan<'a, S> {
                     let regions = self.list_evicted_regions(vector, leaves, position);
                     let selection = &mut self.selections[start + index * stride..];
                     let folded = &mut self.folded[index * S::SELECTION_LENGTH..];
-                    self.bands.prefetch_selections(vector);
                     self.key_vectors[vector].expand_leaf(simd, leaves[position], selection, folded, regions);
-                    self.bands.collect_selection(simd, vector, leaves[position], selection, folded);
+                    self.bands.collect_selection(simd, vector, position, selection, folded);
                 }
                 let get_selection = |index: usize| &self.selections[start + index * stride..][..S::SELECTION_LENGTH];
                 let get_folded = |index: usize| &self.folded[index * S::SELECTION_LENGTH..][..S::SELECTION_LENGTH];
@@ -189,18 +192,41 @@ impl<'a, S: Simd> BlockScan<'a, S> {
         regions
     }
 
+    /// Chooses what the row product of `leaves` prefetches: the bands that are due, and the next tile's tails.
+    fn list_next_regions(&mut self, slice: &Slice, leaves: &[usize]) {
+        let regions = &mut self.lookahead.regions;
+        regions.clear();
+        if self.plan.panel_count > 0 {
+            let next_leaves = leaves[leaves.len() - 1] + 1..slice.spec().leaves().end;
+            for leaf in next_leaves.take(self.plan.tile_leaf_count) {
+                self.tail_list.list_regions(slice, self.plan.column_count(), leaf, regions);
+            }
+            self.bands.list_due_regions(regions);
+        }
+    }
+
     #[inline(always)]
     fn multiply_rows(&mut self, leaves: &[&[Word]]) {
         let Self { simd, plan, .. } = *self;
         if let Some(strassen) = &mut self.strassen {
             simd.run(
                 #[inline(always)]
-                || strassen.add_tile(simd, leaves, self.selections, &mut self.stripe_buffer),
+                || strassen.add_tile(simd, leaves, self.selections, &mut self.stripe_buffer, &mut self.lookahead),
             );
         } else if plan.panel_count > 0 {
             simd.run(
                 #[inline(always)]
-                || multiply_leaf(simd, plan, leaves[0], self.selections, self.sums.stripes, &mut self.stripe_buffer),
+                || {
+                    multiply_leaf(
+                        simd,
+                        plan,
+                        leaves[0],
+                        self.selections,
+                        self.sums.stripes,
+                        &mut self.stripe_buffer,
+                        &mut self.lookahead,
+                    )
+                },
             );
         }
     }

@@ -5,6 +5,7 @@
 
 mod avx2;
 mod avx512;
+mod band_source;
 mod bands;
 mod driver;
 mod expand;

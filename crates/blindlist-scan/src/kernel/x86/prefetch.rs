@@ -93,6 +93,39 @@ impl<'a> PrefetchQueue<'a> {
     }
 }
 
+/// Memory that is read after the row product, and fetched a few cache lines at a time during it.
+#[derive(Default)]
+pub(super) struct LookaheadPrefetch {
+    /// They are fetched from the last to the first.
+    pub regions: Vec<Region>,
+    call_line_count: usize,
+}
+
+impl LookaheadPrefetch {
+    /// Spreads `regions` over `call_count` calls of [`Self::fetch_next`].
+    pub fn set_call_count(&mut self, call_count: usize) {
+        let line_count: usize = self.regions.iter().map(|(_, size)| size.div_ceil(CACHE_LINE_SIZE)).sum();
+        self.call_line_count = line_count.div_ceil(call_count);
+    }
+
+    #[inline(always)]
+    pub fn fetch_next(&mut self) {
+        let mut remaining_count = self.call_line_count;
+        while remaining_count > 0
+            && let Some((address, size)) = self.regions.last_mut()
+        {
+            let line_count = remaining_count.min(size.div_ceil(CACHE_LINE_SIZE));
+            (0..line_count).for_each(|line| prefetch_line(address.wrapping_add(line * CACHE_LINE_SIZE)));
+            *address = address.wrapping_add(line_count * CACHE_LINE_SIZE);
+            *size = size.saturating_sub(line_count * CACHE_LINE_SIZE);
+            remaining_count -= line_count;
+            if *size == 0 {
+                self.regions.pop();
+            }
+        }
+    }
+}
+
 #[inline(always)]
 pub(super) fn prefetch_line(address: *const u8) {
     // SAFETY: SSE is part of x86-64, and a prefetch of any address has no effect on the program.

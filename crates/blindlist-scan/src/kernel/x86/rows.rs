@@ -2,7 +2,7 @@
 
 use super::multiply::Multiplication;
 use super::plan::Plan;
-use super::prefetch::{Prefetch, PrefetchQueue};
+use super::prefetch::{LookaheadPrefetch, Prefetch, PrefetchQueue};
 use super::sums::StripeSums;
 use super::{Simd, TILE_VECTOR_COUNT};
 use crate::layout::{LEAF_GROUP_COUNT, STRIPE_WIDTH, Word};
@@ -20,9 +20,12 @@ pub(super) fn multiply_leaf<S: Simd>(
     selections: &[S::Vector],
     sums: &mut [StripeSums<S>],
     operand_buffer: &mut Vec<S::Operand>,
+    lookahead: &mut LookaheadPrefetch,
 ) {
     let Plan { vector_count, panel_count, panel_stripe_count, .. } = plan;
     let (sum_count, word_count) = (panel_stripe_count * vector_count, panel_stripe_count * STRIPE_WORD_COUNT);
+    let call_count = panel_stripe_count * vector_count.div_ceil(TILE_VECTOR_COUNT);
+    lookahead.set_call_count(panel_count * call_count);
     for panel in 0..panel_count {
         let next_sums = &sums[(panel + 1) % panel_count * sum_count..][..sum_count];
         let next_offset = if panel + 1 < panel_count { (panel + 1) * word_count } else { leaf.len() };
@@ -30,13 +33,13 @@ pub(super) fn multiply_leaf<S: Simd>(
             (leaf[next_offset..].as_ptr().cast(), word_count * size_of::<Word>()),
             (next_sums.as_ptr().cast(), size_of_val(next_sums)),
         ];
-        let call_count = panel_stripe_count * vector_count.div_ceil(TILE_VECTOR_COUNT);
         let mut prefetches = PrefetchQueue::new(&regions, call_count, LEAF_GROUP_COUNT);
         for stripe in panel * panel_stripe_count..(panel + 1) * panel_stripe_count {
             let operands =
                 simd.prepare_operands(&leaf[stripe * STRIPE_WORD_COUNT..][..STRIPE_WORD_COUNT], operand_buffer);
             let tiles = sums[stripe * vector_count..][..vector_count].chunks_mut(TILE_VECTOR_COUNT);
             for (sums, selections) in tiles.zip(selections.chunks(TILE_VECTOR_COUNT * S::SELECTION_LENGTH)) {
+                lookahead.fetch_next();
                 multiply_tile(simd, selections, operands, sums, prefetches.take_call());
             }
         }

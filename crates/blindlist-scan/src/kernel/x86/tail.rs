@@ -4,11 +4,11 @@ use std::ops::Range;
 
 use super::multiply::Multiplication;
 use super::overlay_keys::OverlayKeys;
-use super::prefetch::Prefetch;
+use super::prefetch::{Prefetch, Region};
 use super::sums::Sums;
 use super::{Simd, TILE_VECTOR_COUNT};
 use crate::layout::{LEAF_GROUP_COUNT, Layout, STRIPE_WIDTH, Segment, TOP_LEVEL, Word};
-use crate::{Overlay, xor_into};
+use crate::{Overlay, Slice, xor_into};
 
 /// The words of a [`Tail`].
 enum TailSource<'a> {
@@ -32,6 +32,7 @@ impl PartialEq for TailSource<'_> {
 /// The different tails that a leaf has for the keys of one block.
 pub(super) struct TailList<'a, S: Simd> {
     sources: Vec<TailSource<'a>>,
+    dense_overlays: Vec<&'a Overlay>,
     /// For each key vector, the element of `sources` that all its keys use.
     shared_indices: Vec<usize>,
     /// For each key vector, the elements of `sources` that only some of its keys use, with the masks of those keys.
@@ -60,11 +61,19 @@ impl<'a, S: Simd> TailList<'a, S> {
             }
             shared_indices.push(intern_source(TailSource::Leaf(overlays)));
         }
-        Self { sources, shared_indices, masked_indices }
+        let dense_overlays = overlay_keys.iter().map(|keys| keys.overlay).filter(|overlay| overlay.has_dense_nodes());
+        Self { sources, dense_overlays: dense_overlays.collect(), shared_indices, masked_indices }
     }
 
     pub fn count_tails(&self) -> usize {
         self.sources.len()
+    }
+
+    /// Appends the memory that the tails of `leaf` of `slice` read, from `first_column` on, to `regions`.
+    pub fn list_regions(&self, slice: &Slice, first_column: usize, leaf: usize, regions: &mut Vec<Region>) {
+        let words = &slice.get_leaf(leaf)[first_column * LEAF_GROUP_COUNT..slice.layout().inner_node_words().end];
+        let all_words = self.dense_overlays.iter().map(|overlay| overlay.get_nodes(leaf)).chain([words]);
+        regions.extend(all_words.map(|words| (words.as_ptr().cast(), size_of_val(words))));
     }
 
     /// Appends the tails of `leaf`, which has `words`, to `tails`. Each uses one of `buffers`.

@@ -15,7 +15,7 @@
 use super::operand_sums::PRODUCT_COUNT;
 use super::table_operands::OperandWriter;
 use crate::kernel::x86::multiply::{Factors, HALF_WIDTH};
-use crate::kernel::x86::prefetch::Prefetch;
+use crate::kernel::x86::prefetch::{LookaheadPrefetch, Prefetch};
 use crate::kernel::x86::sums::{StripeSums, add_stripe};
 use crate::kernel::x86::{Simd, TILE_VECTOR_COUNT};
 use crate::layout::{LEAF_GROUP_COUNT, STRIPE_WIDTH, Word};
@@ -52,6 +52,8 @@ pub(super) struct Panel<'a, S: Simd> {
     /// One element for each pair. Those of the next panel follow in memory.
     pub sums: &'a mut [PairSums<S>],
     pub next_operands: OperandWriter<'a>,
+    /// It advances once for each product of a register tile.
+    pub lookahead: &'a mut LookaheadPrefetch,
 }
 
 impl<'a, S: Simd> Panel<'a, S> {
@@ -62,6 +64,12 @@ impl<'a, S: Simd> Panel<'a, S> {
     #[inline(always)]
     pub fn get_selection_index(pair: usize, pair_count: usize, product: usize) -> usize {
         OPERAND_STRIDE * if Self::HAS_CHAINS { pair * PRODUCT_COUNT + product } else { product * pair_count + pair }
+    }
+
+    /// Returns the number of products of all register tiles for `pair_count` pairs.
+    #[inline(always)]
+    pub fn count_products(pair_count: usize) -> usize {
+        PRODUCT_COUNT * pair_count.div_ceil(if Self::HAS_CHAINS { 3 } else { TILE_VECTOR_COUNT })
     }
 
     /// Adds the products to `sums`, and writes all of `next_operands`.
@@ -120,6 +128,7 @@ impl<'a, S: Simd> Panel<'a, S> {
                 );
                 // One copy of the loop gives each load a constant stride, which the hardware prefetcher needs.
                 for product in 0..std::hint::black_box(PRODUCT_COUNT) {
+                    self.lookahead.fetch_next();
                     if !IS_CHAINED[product] {
                         registers = [[simd.zero(); STRIPE_WIDTH]; VECTORS];
                     }
@@ -147,7 +156,7 @@ impl<'a, S: Simd> Panel<'a, S> {
         /// Cache lines that each call prefetches: a seventh of a register tile's sums, rounded up.
         const LINE_COUNT: usize = 6;
         let pair_count = self.sums.len();
-        let call_count = PRODUCT_COUNT * pair_count.div_ceil(TILE_VECTOR_COUNT);
+        let call_count = Self::count_products(pair_count);
         let call_group_count = self.group_count.div_ceil(call_count);
         let mut prefetch =
             Prefetch::new_spread(self.sums.as_ptr_range().end.cast(), size_of_val(self.sums), call_count * LINE_COUNT);
@@ -157,6 +166,7 @@ impl<'a, S: Simd> Panel<'a, S> {
             let operands = simd.prepare_operands(self.get_words(product), buffer);
             for pair in (0..pair_count).step_by(TILE_VECTOR_COUNT) {
                 prefetch.fetch_lines(LINE_COUNT);
+                self.lookahead.fetch_next();
                 self.next_operands.write_groups(simd, call_group_count);
                 if pair + TILE_VECTOR_COUNT <= pair_count {
                     self.multiply_columns::<TILE_VECTOR_COUNT, 0, HALF_WIDTH>(simd, pair, product, operands);

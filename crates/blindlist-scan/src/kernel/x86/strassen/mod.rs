@@ -14,7 +14,7 @@ use self::inner::{OPERAND_STRIDE, PairSums, Panel};
 use self::operand_sums::{PRODUCT_COUNT, sum_selections};
 use self::table_operands::TableTerms;
 use super::plan::Plan;
-use super::prefetch::prefetch_line;
+use super::prefetch::{LookaheadPrefetch, prefetch_line};
 use super::sums::{StripeSums, add_stripe};
 use super::{Simd, build_array};
 use crate::layout::{LEAF_GROUP_COUNT, STRIPE_WIDTH, Word};
@@ -89,10 +89,18 @@ impl<'a, S: Simd> StrassenProduct<'a, S> {
     /// Accumulates the product of `selections`, which is `[key vector][leaf][group][digit]`, and `leaves`, whose number
     /// is a power of two. With one level, [`Self::add_pair`] has received the selections instead.
     #[inline(always)]
-    pub fn add_tile(&mut self, simd: S, leaves: &[&[Word]], selections: &[S::Vector], buffer: &mut Vec<S::Operand>) {
+    pub fn add_tile(
+        &mut self,
+        simd: S,
+        leaves: &[&[Word]],
+        selections: &[S::Vector],
+        buffer: &mut Vec<S::Operand>,
+        lookahead: &mut LookaheadPrefetch,
+    ) {
         let (plan, products) = (self.plan, get_products(self.plan));
         let (pair_count, group_count) = (plan.part_vector_count(), plan.get_part_group_count(leaves.len()));
         let terms: Vec<_> = products.iter().map(|product| TableTerms::new(plan, leaves, product.table_parts)).collect();
+        lookahead.set_call_count(products.len() * plan.panel_count * Panel::<S>::count_products(pair_count));
         terms[0].create_writer::<S>(0, self.tables[0]).write_groups(simd, group_count);
         for (index, product) in products.iter().enumerate() {
             for pair in (0..pair_count).filter(|_| plan.level_count > 1) {
@@ -126,6 +134,7 @@ impl<'a, S: Simd> StrassenProduct<'a, S> {
                     is_odd: next_panel % 2 == 0,
                     sums,
                     next_operands,
+                    lookahead,
                 }
                 .multiply(simd, buffer);
                 self.tables.swap(0, 1);
