@@ -70,7 +70,7 @@ class Experiment:
         options = self.options
         command = f"bench scan --records {options.records} --batch 6144 --changes 0 --json --stripes {options.stripes}"
         output = subprocess.check_output(
-            pin_command(options.worker_cpus, options.binary, *command.split(), "--threads", len(options.worker_cpus))
+            pin_command(options.worker_cpus, self.load_binary, *command.split(), "--threads", len(options.worker_cpus))
         )
         return float(json.loads(output)["slots_per_second"] / 2)
 

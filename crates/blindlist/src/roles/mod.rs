@@ -117,8 +117,8 @@ impl NodeProcess {
         role: Role,
         reload_hook: ReloadHook,
     ) -> Result<(Self, Resources)> {
-        // Workers and frontends reuse large buffers in every tick. The other roles need them only for large versions.
-        if matches!(role, Role::Store | Role::Publisher) {
+        // A frontend reuses large buffers in every tick. The other roles need far larger ones for a large version.
+        if role != Role::Frontend {
             blindlist_runtime::fix_mmap_threshold();
         }
         let mut loaded = NodeFile::load(&arguments.config)?;

@@ -156,10 +156,11 @@ impl Report {
                 format!("a pool of {worker_count} with {spare_count} spare")
             }
         };
+        let (thread_count, megabytes) = (self.worker_threads, self.worker_memory_bytes as f64 / 1e6);
         let member_count = generation.frontends_per_client;
         [
             ("cells", format!("{cell_count}, each on {} machines", self.machines_per_cell)),
-            ("workers per cell", format!("{workers}, {} threads each", self.worker_threads)),
+            ("workers per cell", format!("{workers}, {thread_count} threads and at most {megabytes:.0} MB each")),
             (
                 "frontends per cell",
                 format!("{groups_per_cell} groups of {member_count}, {leases_per_group} leases each"),
