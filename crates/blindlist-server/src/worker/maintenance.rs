@@ -182,13 +182,12 @@ impl Maintenance {
 
     /// The files follow the rebases of their table by one patch file each. After a stall they need a new base.
     fn spawn_rebase(&self, version: &Arc<VersionSlices>) -> JobTask {
-        let (version, throttle) = (Arc::clone(version), Arc::clone(&self.throttle));
+        let version = Arc::clone(version);
         let stored =
             self.writer.stored.filter(|stored| self.writer.is_idle() && stored.version == version.table.get_base().id);
         Task::spawn(&*self.executor, move || {
             let table = Arc::clone(&version.table);
-            let parts =
-                version.rebase_table(&throttle, stored.is_some()).map_err(|error| Corruption { table, error })?;
+            let parts = version.rebase_table(stored.is_some()).map_err(|error| Corruption { table, error })?;
             let target = stored.zip(version.table.get_base().manifest);
             Ok(target.map(|(stored, manifest)| FileContents::Patches { stored, manifest, parts }))
         })

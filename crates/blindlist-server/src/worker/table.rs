@@ -221,17 +221,15 @@ impl VersionSlices {
 
     /// Makes this version the base of its table. With `needs_patches` it returns the compressed patch of each slice.
     ///
-    /// Scans wait only while one slice is patched, by all CPUs if the difference is large.
+    /// Scans wait only while one slice is patched, by all CPUs if the difference is large. It does not wait for a scan
+    /// that is behind, because it makes most keys cheaper.
     /// An error means that memory is corrupt and the table unusable.
-    pub fn rebase_table(&self, throttle: &Throttle, needs_patches: bool) -> Result<Vec<Vec<u8>>, TableError> {
-        let (table, change, is_large) = (&self.table, self.get_difference(), self.has_large_difference());
+    pub fn rebase_table(&self, needs_patches: bool) -> Result<Vec<Vec<u8>>, TableError> {
+        let (table, change) = (&self.table, self.get_difference());
         let versions: Vec<_> = lock(&table.versions).iter().filter_map(Weak::upgrade).collect();
         let differences: Vec<_> = versions.iter().map(|version| version.get_difference().combine(&change)).collect();
         let (mut patch, mut parts) = (Vec::new(), Vec::new());
         for (slice_index, (slice, spec)) in table.slices.iter().zip(&table.format.specs).enumerate() {
-            if is_large {
-                throttle.wait_for_scan();
-            }
             encode_overlay_patch(spec, &change.list_overlays(slice_index), &mut patch);
             table.verify_coded_slice(slice_index)?;
             let mut slice = slice.write().expect(LOCK_MESSAGE);

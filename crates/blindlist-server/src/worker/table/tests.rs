@@ -126,11 +126,7 @@ impl Fixture {
         let diff = self.publish_version(20);
         let version = self.derive_version(parent, &diff).unwrap();
         self.files
-            .save_patches(
-                StoredTable::new(parent.id),
-                &self.manifest,
-                &version.rebase_table(&create_throttle(), true).unwrap(),
-            )
+            .save_patches(StoredTable::new(parent.id), &self.manifest, &version.rebase_table(true).unwrap())
             .unwrap();
         version
     }
@@ -172,7 +168,7 @@ fn every_version_stays_exact_while_another_thread_rebases_its_table() {
             let diff = fixture.publish_version(addition_count);
             versions.push(fixture.derive_version(versions.last().unwrap(), &diff).unwrap());
             copies.push(fixture.load_slices());
-            versions[versions.len() / 2].rebase_table(&create_throttle(), true).unwrap();
+            versions[versions.len() / 2].rebase_table(true).unwrap();
         }
         let (scanner, coding) = (Scanner::new(1, || ()), fixture.format.specs[0].coding());
         let mut keys = vec![0; 3 * get_key_size(coding.geometry().row_count())];
@@ -194,7 +190,7 @@ fn every_version_stays_exact_while_another_thread_rebases_its_table() {
         };
         std::thread::scope(|scope| {
             let versions = &versions;
-            let rebase = move |&index: &usize| _ = versions[index].rebase_table(&create_throttle(), true).unwrap();
+            let rebase = move |&index: &usize| _ = versions[index].rebase_table(true).unwrap();
             let thread = scope.spawn(move || [3, 0, 2, 1, 3, 1].iter().cycle().take(24).for_each(rebase));
             while !thread.is_finished() {
                 (0..copies[0].len()).for_each(assert_exact);
@@ -267,7 +263,7 @@ fn overlays_beyond_their_limit_stop_patches_until_clients_have_had_time_to_leave
     assert_eq!(held.as_slice().len(), count);
     (0..2).for_each(|_| held.evict_version(Time(0) + follow_time, &assigned));
     assert_eq!((held.as_slice()[0].id, held.has_room_for_patches()), (assigned[1], false));
-    held.as_slice()[0].rebase_table(&fixture.throttle, false).unwrap();
+    held.as_slice()[0].rebase_table(false).unwrap();
     assert!(held.has_room_for_patches());
     // A version that is not assigned goes at once.
     held.insert_version(Time(0), fixture.derive_version(held.as_slice().last().unwrap(), &diff).unwrap());
@@ -298,8 +294,7 @@ fn only_large_updates_wait_for_a_scan_that_is_behind_and_at_most_half_a_second_f
         fixture.throttle.record_backlog(Duration::from_millis(backlog_ms));
         let version = fixture.derive_version(&base, &diff).unwrap();
         assert_eq!(SLEEP_TIME.take(), expected, "addition_count={addition_count} backlog_ms={backlog_ms}");
-        version.rebase_table(&fixture.throttle, true).unwrap();
-        assert_eq!(SLEEP_TIME.take(), expected, "addition_count={addition_count} backlog_ms={backlog_ms}");
+        version.rebase_table(true).unwrap();
         version.table.verify_all_leaves().unwrap();
     }
 }
@@ -341,9 +336,9 @@ fn cell_patches_yield_exact_slices_whichever_version_is_the_base() {
     for addition_count in [1500, 0, 20, 1500, 1, 1500] {
         let diff = fixture.publish_version(addition_count);
         versions.push(fixture.expand_version(versions.last().unwrap(), &[&diff.cells]).unwrap());
-        versions[versions.len() / 2 - 1].rebase_table(&fixture.throttle, false).unwrap();
+        versions[versions.len() / 2 - 1].rebase_table(false).unwrap();
     }
-    versions.last().unwrap().rebase_table(&fixture.throttle, false).unwrap();
+    versions.last().unwrap().rebase_table(false).unwrap();
     for (index, spec) in fixture.format.specs.iter().enumerate() {
         assert!(versions[0].table.read_slice(index).encode() == encode_slice(&fixture.list, spec), "index={index}");
     }
@@ -388,7 +383,7 @@ fn rebase_does_not_hide_a_flipped_bit_of_a_coded_slice() {
     let diff = fixture.publish_version(20);
     let version = fixture.derive_version(&parent, &diff).unwrap();
     parent.table.corrupt_slices(&create_coded_bit_flip(7));
-    assert!(version.rebase_table(&create_throttle(), true).is_err());
+    assert!(version.rebase_table(true).is_err());
 }
 
 fn check_withdrawal_and_reload(fixture: Fixture, create_fault: fn(u32) -> TableDiff) {
