@@ -138,12 +138,12 @@ impl From<Geometry> for u64 {
     }
 }
 
-/// Returns whether a change of `row_count` rows in `leaf_count` leaves is large: about 0.4% of the records or more.
+/// Returns the changed rows from which a change of `leaf_count` leaves is large: about 0.4% of the records.
 ///
-/// A store ends a patch with such a change, and a worker follows its clients across it closely, in spare CPU time.
-pub fn is_large_change(row_count: usize, leaf_count: usize) -> bool {
-    const MIN_LARGE_ROWS_PER_LEAF: usize = 32;
-    row_count >= MIN_LARGE_ROWS_PER_LEAF * leaf_count
+/// A store ends a patch there, and a worker derives it in spare CPU time and follows its clients across it closely.
+pub fn get_large_row_count(leaf_count: usize) -> usize {
+    const LARGE_ROWS_PER_LEAF: usize = 32;
+    LARGE_ROWS_PER_LEAF * leaf_count
 }
 
 /// Returns, for each sub-table, the only row that can hold the record with `hash`.

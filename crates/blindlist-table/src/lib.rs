@@ -45,7 +45,7 @@ pub use delta::{ChangeCounts, Delta, get_max_delta_size};
 pub use encoding::DecodeError;
 pub use geometry::{
     CELLS_PER_ROW, Geometry, GeometryError, LEAF_LEVELS, LEAF_ROWS, MAX_DEPTH, MAX_RECORDS, NODE_SIZE, ROW_SIZE,
-    SUBTABLE_COUNT, Seed, get_candidate_rows, is_large_change,
+    SUBTABLE_COUNT, Seed, get_candidate_rows, get_large_row_count,
 };
 pub use merkle::{Node, Roots};
 #[cfg(feature = "builder")]

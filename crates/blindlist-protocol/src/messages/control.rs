@@ -38,7 +38,7 @@ impl Message for SliceAssignment {
 pub struct AssignmentDetails {
     /// The saved versions of the table before that of `patch_bases`. The store serves patches from any to any other.
     pub previous_bases: Vec<VersionKey>,
-    /// The next saved versions that change many rows, in ascending order. A patch should not reach past one.
+    /// The next saved versions at which the changed rows add up to many, in ascending order. No patch reaches past one.
     pub large_versions: Vec<VersionId>,
     /// The store's `worker_lane_bytes`, which it may have reloaded before or after the worker.
     pub lane_bytes: u32,

@@ -7,7 +7,7 @@ use blindlist_runtime::Time;
 
 use super::cells::Cells;
 use super::freshness::Freshness;
-use super::slices::get_large_row_count;
+use super::slices::get_patch_row_limit;
 use super::staging::StagingTracker;
 use crate::replica::Replica;
 use crate::replica::steps::{StepRetention, StepSummary};
@@ -48,8 +48,8 @@ pub(super) struct Announcement<'a> {
     slice_floor: u64,
     /// The recent saved versions.
     steps: &'a [StepSummary],
-    /// A version with more changed rows ends a patch.
-    large_row_count: usize,
+    /// A patch ends with the version at which its changed rows exceed this.
+    patch_row_limit: usize,
     lane_bytes: u32,
     has_cell_patches: bool,
 }
@@ -84,7 +84,7 @@ impl<'a> Announcement<'a> {
             is_staged_table: staged.is_some_and(|staged| summary.replaces_table(staged)),
             slice_floor: summary.slice_floor,
             steps: summary.get_steps_until(replica.get_saved_number()),
-            large_row_count: get_large_row_count(&cells.settings, summary),
+            patch_row_limit: get_patch_row_limit(&cells.settings, summary),
             lane_bytes: cells.settings.worker_lane_bytes as u32,
             has_cell_patches: cells.settings.get_assignment().is_pool(),
         }
@@ -103,10 +103,18 @@ impl<'a> Announcement<'a> {
     pub fn create_assignment(&self, worker: &WorkerProgress) -> (SliceAssignment, AssignmentDetails) {
         let base_numbers = worker.find_base_numbers(self.steps);
         let first_number = base_numbers.into_iter().flatten().max().unwrap_or(u64::MAX);
-        let is_large = |step: &&StepSummary| step.has_diff && step.row_count > Some(self.large_row_count);
+        let mut row_count = 0;
+        let ends_patch = |step: &&StepSummary| {
+            row_count = step.row_count.filter(|_| step.has_diff).map_or(0, |own_count| row_count + own_count);
+            let is_last = row_count > self.patch_row_limit;
+            if is_last {
+                row_count = 0;
+            }
+            is_last
+        };
         // No patch reaches past the newest version.
         let later_steps = self.steps.iter().take(self.steps.len().saturating_sub(1));
-        let large_steps = later_steps.filter(|step| step.id.number > first_number).filter(is_large);
+        let large_steps = later_steps.filter(|step| step.id.number > first_number).filter(ends_patch);
         let large_versions =
             Vec::from_iter(large_steps.map(|step| step.id).take(AssignmentDetails::MAX_LARGE_VERSION_COUNT));
         let list_bases = |steps: &[StepSummary]| {

@@ -8,7 +8,7 @@ use blindlist_protocol::messages::ObjectName;
 use blindlist_protocol::{NodeId, OperatorSettings, Role, STORE_QUORUM, Trust, WorkerAssignment, encode};
 use blindlist_runtime::Time;
 use blindlist_scan::{SliceSpec, encode_slice, encode_slice_patch, patch_encoded_slice};
-use blindlist_table::{CellPatch, NODE_SIZE, ROW_SIZE};
+use blindlist_table::{CellPatch, NODE_SIZE, ROW_SIZE, SUBTABLE_COUNT, get_large_row_count};
 
 use crate::replica::Replica;
 use crate::replica::list::{List, ListSummary};
@@ -144,12 +144,13 @@ pub(super) fn estimate_transfer_time(
     table_times.chain(patch_time).sum()
 }
 
-/// Returns the changed rows from which a version is worth an object of its own.
+/// Returns the changed rows at which a patch ends: a large change, unless a lane carries that in a few ticks.
 ///
 /// The size of its XOR patches counts for a cell patch too, since the worker expands that into them.
-pub(super) fn get_large_row_count(settings: &OperatorSettings, summary: &ListSummary) -> usize {
+pub(super) fn get_patch_row_limit(settings: &OperatorSettings, summary: &ListSummary) -> usize {
     let (row_size, _) = estimate_download(settings, summary, Some(1));
-    LARGE_PATCH_TICKS * settings.worker_lane_bytes / row_size.max(1)
+    let leaf_count = summary.layout.map_or(0, |layout| SUBTABLE_COUNT * layout.geometry.leaf_count() as usize);
+    get_large_row_count(leaf_count).max(LARGE_PATCH_TICKS * settings.worker_lane_bytes / row_size.max(1))
 }
 
 /// Returns the `worker_lane_bytes` with which the newest table would arrive in time, if the present value is lower.

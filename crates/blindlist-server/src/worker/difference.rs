@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use blindlist_scan::Overlay;
-use blindlist_table::is_large_change;
+use blindlist_table::get_large_row_count;
 
 /// What one downloaded object changes: an overlay for each slice.
 pub(super) struct Step {
@@ -45,7 +45,7 @@ impl Difference {
 
     pub fn is_large(&self) -> bool {
         let Some(first) = self.0.first() else { return false };
-        let row_count = self.0.iter().flat_map(|step| &step.overlays).map(Overlay::count_rows).sum();
-        is_large_change(row_count, first.overlays.iter().map(|overlay| overlay.spec().leaves().len()).sum())
+        let row_count: usize = self.0.iter().flat_map(|step| &step.overlays).map(Overlay::count_rows).sum();
+        row_count >= get_large_row_count(first.overlays.iter().map(|overlay| overlay.spec().leaves().len()).sum())
     }
 }

@@ -9,7 +9,7 @@ use std::sync::{Arc, Mutex, MutexGuard, RwLock, RwLockReadGuard, Weak};
 use blindlist_dpf::Prg;
 use blindlist_protocol::{Manifest, VersionId};
 use blindlist_scan::{Overlay, Scanner, Slice, SliceSpec, encode_overlay_patch};
-use blindlist_table::{Node, is_large_change};
+use blindlist_table::{Node, get_large_row_count};
 
 use super::difference::{Difference, Step};
 use super::table_format::{TableError, TableFormat};
@@ -200,7 +200,7 @@ impl VersionSlices {
             let hashed_root = load_patches(slice_index, &mut buffers)?;
             let patches = Vec::from_iter(buffers.iter().map(Vec::as_slice));
             let overlay = Overlay::new(format.backend, spec, &patches)?;
-            if format.has_whole_rows && is_large_change(overlay.count_rows(), spec.leaves().len()) {
+            if format.has_whole_rows && overlay.count_rows() >= get_large_row_count(spec.leaves().len()) {
                 throttle.wait_for_scan();
             }
             let parent = self.read_slice(slice_index);

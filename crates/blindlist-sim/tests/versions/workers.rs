@@ -218,6 +218,19 @@ fn worker_that_lags_gets_its_own_base_and_the_next_large_versions() {
 }
 
 #[test]
+fn patch_ends_where_medium_versions_add_up_to_a_large_change() {
+    let mut spec = create_spec();
+    spec.settings.worker_lane_bytes = 2000;
+    let mut cluster = Cluster::start(&spec, 8);
+    let (worker, first) = (add_worker(&mut cluster, 0), cluster.get_manifest(A[0], 1).compute_id());
+    report_versions(&mut cluster, worker, &[first]);
+    (5..15).for_each(|index| _ = cluster.publish(create_upserts(20 * index..20 * index + 20, "medium")));
+    cluster.run_for(SECOND);
+    let large_versions = cluster.get_message::<AssignmentDetails>(worker, 0).unwrap().large_versions;
+    assert_eq!(Vec::from_iter(large_versions.iter().map(|version| version.number)), [5, 9]);
+}
+
+#[test]
 fn store_frees_large_diffs_and_a_replaced_table_that_no_worker_needs() {
     let mut spec = create_spec();
     (spec.settings.worker_lane_bytes, spec.generation.freshness_ms) = (55_000, 10_000);
