@@ -150,8 +150,8 @@ check_planted_bug repetition-adds-datagrams blindlist-server/src/frontend/mod.rs
 check_planted_bug keys-never-repeated blindlist-server/src/frontend/workers/pool.rs \
     '} else if routed.is_repeatable' '} else if false' \
     every_seed_keeps 'Liveness violated'
-check_planted_bug worker-without-version blindlist-server/src/frontend/workers/pool.rs \
-    'status.held.contains(&version)' '!status.held.is_empty()' \
+check_planted_bug worker-without-version blindlist-server/src/frontend/workers/health.rs \
+    'get_usable_status(worker_index).filter(|status| status.held.contains(&version))' 'get_usable_status(worker_index)' \
     every_seed_keeps 'Liveness violated'
 check_planted_bug ignored-version-tag blindlist-client/src/versions/listings.rs \
     ' && self.tag == compute_version_tag(&self.key, version)' '' \

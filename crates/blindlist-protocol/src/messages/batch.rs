@@ -4,6 +4,7 @@
 //! |---|---|---|---|
 //! | 32 | to worker | Key | Address, the first 8 bytes of the manifest digest, remaining time in ms (2), priority (1), the keys that the worker needs |
 //! | 33 | to frontend | Answer | Address, index of the first part (1), consecutive parts of the answer |
+//! | 34 | to frontend | Declined keys | The owner tags of keys that a worker of a pool does not expect to answer in time |
 //!
 //! In a coded cell an answer is one **part**: the worker's slice of the row and proof. In a pool it is the whole share, in
 //! parts of a 64th of its size, rounded up. So a share can continue in the next datagram, and all datagrams are full.
@@ -19,12 +20,15 @@ use super::control::WorkerStatus;
 use super::{Message, push_frame};
 use crate::{ConfigError, LinkProfile, OperatorSettings, VersionKey};
 
+/// See [`SlotAddress::owner_tag`].
+pub type OwnerTag = [u8; 8];
+
 /// Identifies a slot on its way to the workers and back.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, FromBytes, IntoBytes, KnownLayout, Immutable, Unaligned)]
 #[repr(C)]
 pub struct SlotAddress {
     /// A MAC of the ticket ID and the last three fields. It tells a member that never saw the keys whose slot this is.
-    pub owner_tag: [u8; 8],
+    pub owner_tag: OwnerTag,
     /// A MAC of the slot header and the keys. It keeps apart the answers to different keys for one slot.
     pub key_tag: [u8; 8],
     /// The index of the client's lease within its group, or [`Self::PROBE_LEASE_INDEX`].
@@ -74,6 +78,28 @@ pub struct AnswerHeader {
 impl AnswerHeader {
     /// The frame kind.
     pub const KIND: u8 = 33;
+}
+
+/// The frame with the owner tags of keys that another worker should evaluate. It takes room that the answers leave.
+pub struct DeclinedKeys;
+
+impl DeclinedKeys {
+    /// The frame kind.
+    pub const KIND: u8 = 34;
+
+    /// Appends as many of `owner_tags` as the tick has room for.
+    pub fn write_frames(writer: &mut FrameWriter<'_>, mut owner_tags: &[OwnerTag]) {
+        while let Some(size) = writer.get_max_next_size(size_of::<OwnerTag>()).filter(|_| !owner_tags.is_empty()) {
+            let fitting;
+            (fitting, owner_tags) = owner_tags.split_at(owner_tags.len().min(size / size_of::<OwnerTag>()));
+            writer.push_bytes(Self::KIND, fitting.as_flattened());
+        }
+    }
+
+    /// Returns the owner tags in the body of a frame, or `None` if it ends within one.
+    pub fn parse_frame(body: &[u8]) -> Option<&[OwnerTag]> {
+        <[OwnerTag]>::ref_from_bytes(body).ok()
+    }
 }
 
 /// The sizes on a link between a frontend and a worker.

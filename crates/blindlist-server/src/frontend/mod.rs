@@ -24,7 +24,7 @@ use std::time::Duration;
 
 use blindlist_link::{ClientPacer, FRAME_LANE_CHUNK, FRAME_LANE_REQUEST, Listener, ListenerLimits, SessionId};
 use blindlist_protocol::messages::Message;
-use blindlist_protocol::messages::batch::AnswerHeader;
+use blindlist_protocol::messages::batch::{AnswerHeader, DeclinedKeys};
 use blindlist_protocol::messages::client::{ClientLayout, RequestHeader, SlotHeader};
 use blindlist_protocol::messages::control::{ControlShapes, FreshnessGrant, FreshnessRequest, WorkerStatus};
 use blindlist_protocol::messages::keys::KeyFragmentHeader;
@@ -227,6 +227,9 @@ impl Frontend {
             (Peer::Batch(worker_index), AnswerHeader::KIND) => {
                 let (header, part) = self.workers.layout.parse_answer(body).ok_or(MalformedFrame)?;
                 self.workers.store_answer(now, self.clients.find_answers(&header.address), worker_index, header, part);
+            }
+            (Peer::Batch(worker_index), DeclinedKeys::KIND) => {
+                self.workers.handle_declined_keys(worker_index, DeclinedKeys::parse_frame(body).ok_or(MalformedFrame)?);
             }
             (Peer::Batch(worker_index), WorkerStatus::KIND) => {
                 self.workers.handle_status(worker_index, WorkerStatus::decode_frame(body)?);

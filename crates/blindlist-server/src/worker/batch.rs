@@ -10,6 +10,7 @@ use blindlist_protocol::SlotFormat;
 use blindlist_protocol::messages::batch::SlotAddress;
 use blindlist_runtime::Time;
 use blindlist_scan::{CHUNK_KEY_COUNT, Scanner, SliceSpec};
+use blindlist_table::BOTH_STRIPE_COUNTS;
 
 use super::table::{KeyRun, VersionSlices, scan_slices};
 
@@ -31,6 +32,8 @@ pub(super) struct Answer {
 /// The keys of one slot. The link thread prepares it, because all scan threads wait for the work between two steps.
 pub(super) struct Query {
     pub priority: u8,
+    /// Whether the frontends have been told to repeat it at another worker.
+    pub is_declined: bool,
     /// The position of the slot's stripe among those of the version's table.
     pub stripe_index: usize,
     /// That of the frontend's group.
@@ -83,15 +86,15 @@ impl Batch {
         self.runs.iter().map(|run| run.queries.len()).sum()
     }
 
-    /// Returns whether `query` fits `max_count` keys, to which the padding of each run's last vector counts. With
+    /// Returns whether `query` fits `max_count` keys, to which the padding of each stripe's last vector counts. With
     /// `is_stripe_limit`, only the keys of its stripe count.
-    ///
-    /// The most urgent query may start a vector beyond the limit, since other versions could refill theirs for ever.
-    pub fn has_room(&self, query: &Query, max_count: usize, is_stripe_limit: bool, is_most_urgent: bool) -> bool {
-        let runs = self.runs.iter().filter(|run| !is_stripe_limit || run.stripe_index == query.stripe_index);
-        let padded_count: usize = runs.map(|run| run.queries.len().next_multiple_of(CHUNK_KEY_COUNT)).sum();
-        let has_padding = |index: usize| !self.runs[index].queries.len().is_multiple_of(CHUNK_KEY_COUNT);
-        padded_count < max_count || self.find_run(query).map_or(is_most_urgent, has_padding)
+    pub fn has_room(&self, query: &Query, max_count: usize, is_stripe_limit: bool) -> bool {
+        let mut counts = [0; BOTH_STRIPE_COUNTS as usize];
+        for run in self.runs.iter().filter(|run| !is_stripe_limit || run.stripe_index == query.stripe_index) {
+            counts[run.stripe_index] += run.queries.len();
+        }
+        let padded_count: usize = counts.iter().map(|count| count.next_multiple_of(CHUNK_KEY_COUNT)).sum();
+        padded_count < max_count || !counts[query.stripe_index].is_multiple_of(CHUNK_KEY_COUNT)
     }
 
     pub fn add_query(&mut self, query: Query, context: &ScanContext) {

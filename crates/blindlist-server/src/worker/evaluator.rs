@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use blindlist_dpf::get_key_size;
 use blindlist_link::UniformKeyMap;
-use blindlist_protocol::messages::batch::{BatchLayout, KeyHeader, SlotAddress};
+use blindlist_protocol::messages::batch::{BatchLayout, KeyHeader, OwnerTag, SlotAddress};
 use blindlist_protocol::{ConfigError, LinkProfile, OperatorSettings, SlotFormat, VersionKey};
 use blindlist_runtime::{Executor, Time};
 use blindlist_scan::{Backend, Coding, SliceSpec};
@@ -41,16 +41,25 @@ pub struct EvaluatorCounters {
 struct GroupLinks {
     format: SlotFormat,
     layout: BatchLayout,
-    /// The second member gets a request, and answers it, this much later than the first.
-    member_delay: Duration,
-    /// The node index of each member, and the answers that its link has not carried, oldest first.
-    queues: Vec<(usize, VecDeque<Arc<Answer>>)>,
+    /// The second member gets a request this much later than the first.
+    stagger: Duration,
+    /// The node index of each member, and what its link has not carried.
+    queues: Vec<(usize, LinkOutput)>,
+}
+
+/// What a worker sends to a frontend besides its status.
+#[derive(Default)]
+pub(super) struct LinkOutput {
+    /// Oldest first.
+    pub answers: VecDeque<Arc<Answer>>,
+    pub declined_tags: Vec<OwnerTag>,
 }
 
 pub(super) struct Evaluator {
     job: Arc<ScanJob>,
     subtables: Range<usize>,
     backend: Backend,
+    is_pool: bool,
     /// That of a table with any stripes.
     coding: Coding,
     /// The queries that have not been handed to the job.
@@ -84,6 +93,7 @@ impl Evaluator {
         Ok(Self {
             subtables: specs[0].subtable()..specs[specs.len() - 1].subtable() + 1,
             backend: options.backend,
+            is_pool: settings.get_assignment().is_pool(),
             coding: specs[0].coding(),
             arrivals: Vec::new(),
             is_busy: false,
@@ -115,8 +125,8 @@ impl Evaluator {
             let mut kept_queues = BTreeMap::from_iter(kept.into_iter().flat_map(|group| group.queues));
             let indices = members.iter().map(BatchLink::get_node_index);
             let queues = indices.map(|index| (index, kept_queues.remove(&index).unwrap_or_default())).collect();
-            let member_delay = self.batch_interval + link_profile.get_member_stagger();
-            self.groups.insert(*group_index, GroupLinks { format, layout: *layout, member_delay, queues });
+            let stagger = link_profile.get_member_stagger();
+            self.groups.insert(*group_index, GroupLinks { format, layout: *layout, stagger, queues });
         }
         let stripe_counts = BTreeSet::from_iter(self.groups.values().map(|group| group.format.stripe_count));
         let stripe_count: u8 = stripe_counts.into_iter().sum();
@@ -178,6 +188,7 @@ impl Evaluator {
         self.load.record_arrivals(1);
         self.arrivals.push(Query {
             priority: header.priority,
+            is_declined: false,
             stripe_index,
             format: *format,
             version: Arc::clone(version),
@@ -193,6 +204,10 @@ impl Evaluator {
         let progress = self.job.take_progress();
         self.load.record_drops(progress.expired_count);
         self.counters.expired += progress.expired_count as u64;
+        for Destination { group_index, address, .. } in progress.declined.into_iter().filter(|_| self.is_pool) {
+            let queues = self.groups.get_mut(&group_index).into_iter().flat_map(|group| &mut group.queues);
+            queues.for_each(|(_, queue)| queue.declined_tags.push(address.owner_tag));
+        }
         for step in progress.steps {
             self.load.record_step(step.scanned_count);
             self.counters.evaluated += step.answers.len() as u64;
@@ -203,7 +218,7 @@ impl Evaluator {
                     continue;
                 };
                 // Every member gets every answer, so a key that reached the worker through one of them serves both.
-                group.queues.iter_mut().for_each(|(_, queue)| queue.push_back(Arc::clone(&answer)));
+                group.queues.iter_mut().for_each(|(_, queue)| queue.answers.push_back(Arc::clone(&answer)));
             }
         }
         self.load.update_weight(self.job.count_active_queries());
@@ -220,20 +235,30 @@ impl Evaluator {
         self.is_busy = self.job.submit_queries(now, &mut self.arrivals, limits).unwrap_or(self.is_busy);
     }
 
-    /// Returns the layout of the link to the frontend with the node index `frontend_index`, and the answers for one tick.
+    /// Returns the layout of the link to the frontend with the node index `frontend_index`, and its output for one tick.
     ///
     /// Old answers are dropped first, so that a worker is useful again soon after a pause.
-    pub fn take_answers(&mut self, now: Time, frontend_index: usize) -> (BatchLayout, Vec<Arc<Answer>>) {
+    pub fn take_output(&mut self, now: Time, frontend_index: usize) -> (BatchLayout, LinkOutput) {
         let group = self.groups.get_mut(&self.group_indices[&frontend_index]).expect("every frontend has a group");
         let member_index = group.queues.partition_point(|(index, _)| *index < frontend_index);
-        let (answers, slot_count) = (&mut group.queues[member_index].1, group.layout.slot_count);
-        let count = answers.len();
-        answers.retain(|answer| now - answer.destination.deadline <= group.member_delay);
+        let LinkOutput { answers, declined_tags } = &mut group.queues[member_index].1;
+        let (count, slot_count) = (answers.len(), group.layout.slot_count);
+        answers.retain(|answer| now - answer.destination.deadline <= self.batch_interval + group.stagger);
         trim_backlog(answers, slot_count, slot_count * self.max_backlog_ticks);
         if member_index == 0 {
             self.counters.expired += (count - answers.len()) as u64;
         }
-        (group.layout, answers.drain(..answers.len().min(slot_count)).collect())
+        let answers = answers.drain(..answers.len().min(slot_count)).collect();
+        (group.layout, LinkOutput { answers, declined_tags: std::mem::take(declined_tags) })
+    }
+
+    /// Returns the weight for the frontend with the node index `frontend_index`.
+    ///
+    /// The second member of a group routes a key later than the first. With a weight of that age it chooses the same worker.
+    pub fn get_weight(&self, frontend_index: usize) -> u32 {
+        let group = &self.groups[&self.group_indices[&frontend_index]];
+        let age = if group.queues[0].0 == frontend_index { Duration::ZERO } else { group.stagger };
+        self.load.get_weight(age)
     }
 }
 

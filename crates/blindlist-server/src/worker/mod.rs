@@ -27,7 +27,7 @@ use std::time::Duration;
 
 use blindlist_link::{FRAME_LANE_CHUNK, LinkCounters};
 use blindlist_protocol::messages::Message;
-use blindlist_protocol::messages::batch::KeyHeader;
+use blindlist_protocol::messages::batch::{DeclinedKeys, KeyHeader};
 use blindlist_protocol::messages::control::{AssignmentDetails, ControlShapes, SliceAssignment, WorkerStatus};
 use blindlist_protocol::messages::keys::KeyFragmentHeader;
 use blindlist_protocol::{ConfigError, NodeConfig, NodeSecret, Role, STORE_COUNT};
@@ -37,8 +37,8 @@ use blindlist_runtime::{
 use blindlist_scan::{Backend, Scanner};
 use serde::{Deserialize, Serialize};
 
-use self::evaluator::Evaluator;
 pub use self::evaluator::EvaluatorCounters;
+use self::evaluator::{Evaluator, LinkOutput};
 use self::file_writer::FileWriter;
 pub use self::held_versions::get_overlay_size_limit;
 use self::slices::SliceSet;
@@ -223,16 +223,17 @@ impl Worker {
     }
 
     fn create_status_frame(&self) -> WorkerStatus {
-        WorkerStatus { held: self.slices.get_held_keys(), speed: self.evaluator.load.get_weight() }
+        WorkerStatus { held: self.slices.get_held_keys(), speed: self.evaluator.load.get_weight(Duration::ZERO) }
     }
 
     /// Sends the ticks that are due on the links to frontends.
     fn send_answers(&mut self, now: Now, output: &mut dyn Transmit) {
         let status = self.create_status_frame();
         while let Some(frontend_index) = self.links.batch_timers.poll_link(now.time) {
-            let (layout, answers) = self.evaluator.take_answers(now.time, frontend_index);
+            let (layout, LinkOutput { answers, declined_tags }) = self.evaluator.take_output(now.time, frontend_index);
             // A frontend whose keys do not arrive would otherwise keep sending them here.
-            let speed = if self.links.is_silent(frontend_index, now) { 0 } else { status.speed };
+            let speed =
+                if self.links.is_silent(frontend_index, now) { 0 } else { self.evaluator.get_weight(frontend_index) };
             let status = WorkerStatus { speed, ..status.clone() };
             self.links.submit_batch_tick(now, frontend_index, output, move |writer| {
                 status.write_frame(writer);
@@ -240,6 +241,7 @@ impl Worker {
                     answers.get(index + PREFETCH_COUNT / 2).inspect(|later| prefetch_buffer(&later.bytes));
                     layout.write_answer(writer, answer.destination.address, &answer.bytes);
                 }
+                DeclinedKeys::write_frames(writer, &declined_tags);
             });
         }
     }

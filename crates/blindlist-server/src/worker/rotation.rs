@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use blindlist_runtime::Time;
 
-use super::batch::{Answer, Batch, Query, ScanContext};
+use super::batch::{Answer, Batch, Destination, Query, ScanContext};
 use super::queue::select_queries;
 
 /// Which of the waiting queries may join the rotation.
@@ -19,7 +19,7 @@ pub(super) struct AdmissionLimits {
     pub batch_count: usize,
     /// The stripes that the slots of all frontend groups read.
     pub stripe_count: usize,
-    /// The most queries of a batch, with the padding of each version's last vector.
+    /// The most queries of a batch, with the padding of each stripe's last vector.
     pub max_active_count: usize,
     /// When a query that joins now is expected to be answered.
     pub completion_time: Time,
@@ -58,11 +58,14 @@ pub(super) struct Rotation {
     paused_batch: Batch,
     /// Oldest first.
     steps: VecDeque<ScanStep>,
+    /// The queries that an admission has left out for the first time. They wait on, since no other worker may have room.
+    pub declined: Vec<Destination>,
 }
 
 impl Rotation {
     pub fn new(context: ScanContext) -> Self {
-        Self { context: Arc::new(context), waiting: Vec::new(), paused_batch: Batch::default(), steps: VecDeque::new() }
+        let (waiting, paused_batch, steps, declined) = Default::default();
+        Self { context: Arc::new(context), waiting, paused_batch, steps, declined }
     }
 
     pub fn is_idle(&self) -> bool {
@@ -87,7 +90,8 @@ impl Rotation {
     pub fn admit_queries(&mut self, arrivals: Vec<Query>, limits: AdmissionLimits) -> usize {
         self.waiting.extend(arrivals);
         let waiting_count = self.waiting.len();
-        self.waiting.retain(|query| get_deadline(query) >= limits.completion_time);
+        let expired = self.waiting.extract_if(.., |query| get_deadline(query) < limits.completion_time);
+        self.declined.extend(expired.filter_map(|mut query| decline_query(&mut query)));
         let expired_count = waiting_count - self.waiting.len();
         self.waiting.sort_by_key(get_deadline);
         loop {
@@ -115,15 +119,14 @@ impl Rotation {
         let is_selected =
             select_queries(self.waiting.iter().map(|query| (get_deadline(query), query.priority)), count_completions);
         let mut queries: Vec<_> = std::mem::take(&mut self.waiting).into_iter().zip(is_selected).collect();
+        let unselected = queries.iter_mut().filter(|(_, is_selected)| !is_selected);
+        self.declined.extend(unselected.filter_map(|(query, _)| decline_query(query)));
         let (mut admitted_count, stripe_count) = (0, limits.stripe_count);
         // An equal share gives each stripe whole blocks of keys. The room that one stripe leaves then goes to the others.
         for is_stripe_limit in [true, false].into_iter().take(stripe_count) {
             let max_count = limits.max_active_count / if is_stripe_limit { stripe_count } else { 1 };
             for (query, is_selected) in std::mem::take(&mut queries) {
-                if is_selected
-                    && admitted_count < free_count
-                    && batch.has_room(&query, max_count, is_stripe_limit, admitted_count == 0)
-                {
+                if is_selected && admitted_count < free_count && batch.has_room(&query, max_count, is_stripe_limit) {
                     batch.add_query(query, &self.context);
                     admitted_count += 1;
                 } else {
@@ -146,6 +149,11 @@ impl Rotation {
         };
         self.steps.push_back(ScanStep { query_count, finish });
     }
+}
+
+/// Returns the destination of `query`, unless it has been declined before.
+fn decline_query(query: &mut Query) -> Option<Destination> {
+    (!std::mem::replace(&mut query.is_declined, true)).then_some(query.answer.destination)
 }
 
 fn get_deadline(query: &Query) -> Time {

@@ -7,7 +7,7 @@ use std::sync::{Arc, Mutex};
 
 use blindlist_runtime::{Executor, Time};
 
-use super::batch::Query;
+use super::batch::{Destination, Query};
 use super::rotation::{AdmissionLimits, Rotation, StepResult};
 use super::table::lock;
 
@@ -17,6 +17,8 @@ pub(super) struct Progress {
     pub steps: Vec<StepResult>,
     /// The queries that could no longer be on time.
     pub expired_count: usize,
+    /// The queries that are not expected to be on time, each once.
+    pub declined: Vec<Destination>,
 }
 
 /// It is not a channel, whose receiver spins while a send is in progress: at real-time priority that stalls both threads.
@@ -94,6 +96,7 @@ impl ScanJob {
             .for_each(|(shared, count)| shared.store(count, Relaxed));
         let mut exchange = lock(&self.exchange);
         exchange.progress.expired_count += expired_count;
+        exchange.progress.declined.append(&mut rotation.declined);
         exchange.is_running = !rotation.is_idle() || !exchange.arrivals.is_empty();
         if exchange.is_running {
             drop((exchange, rotation));

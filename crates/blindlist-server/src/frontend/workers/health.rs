@@ -1,4 +1,7 @@
 //! Which workers of a cell respond, which versions they hold, and which have returned wrong data.
+//!
+//! A worker is **unusable** if it is silent, empty or excluded, or if it delivers nothing in time while another worker of
+//! its pool does. One that reports a stall or declines keys is only **behind**: it keeps what the others have no room for.
 
 use std::ops::Range;
 use std::time::Duration;
@@ -11,8 +14,10 @@ use crate::operator_links::MAX_SILENT_TICKS;
 
 /// How long a worker that returned wrong data is left out before its answers are tried again.
 const EXCLUSION_TIME: Duration = Duration::from_secs(60);
-/// For this many batch ticks, more stalled workers than a pool can spare are taken to have a common, passing cause.
-const MAX_COMMON_STALL_TICKS: u32 = 20;
+/// A worker that has stalled for this many batch ticks delivers nothing in time.
+const MAX_STALL_TICKS: u32 = 20;
+/// A stalled worker keeps this fraction of its weight, so it gets only the keys that exceed the other workers' links.
+const STALLED_WEIGHT_FACTOR: f64 = 1e-6;
 /// A worker of a pool is late from this value of `missed_probe_count`. One miss may be a lost datagram.
 const LATE_PROBE_COUNT: u8 = 2;
 const MAX_MISSED_PROBE_COUNT: u8 = 3;
@@ -26,9 +31,18 @@ struct WorkerState {
     stalled_tick_count: Option<u32>,
     /// Only ticks that ran count, so that a frontend does not take its own pause for that of every worker.
     silent_tick_count: u32,
+    /// When the worker last reported a speed of 0 or declined a key.
+    behind_time: Option<Time>,
     excluded_until: Time,
     /// Rises with each probe that only other workers have answered in time, and falls with each that this one has.
     missed_probe_count: u8,
+}
+
+impl WorkerState {
+    /// Returns whether the worker delivers nothing in time.
+    fn is_late(&self) -> bool {
+        self.missed_probe_count >= LATE_PROBE_COUNT || self.stalled_tick_count >= Some(MAX_STALL_TICKS)
+    }
 }
 
 /// How far a version has spread among the responsive workers.
@@ -52,8 +66,6 @@ pub(in crate::frontend) struct WorkerHealth {
     workers: Vec<WorkerState>,
     /// The usable workers of the weakest set, as of the last tick.
     min_usable_count: usize,
-    /// A worker that has stalled for this many ticks is unusable.
-    max_stalled_ticks: u32,
     /// Whether a worker that is not late can take the keys of those that are.
     has_timely_worker: bool,
     now: Time,
@@ -67,7 +79,6 @@ impl WorkerHealth {
             assignment,
             workers: Vec::new(),
             min_usable_count: 0,
-            max_stalled_ticks: u32::MAX,
             has_timely_worker: false,
             now: Time::default(),
             inconsistency_count: 0,
@@ -107,6 +118,30 @@ impl WorkerHealth {
         worker.stalled_tick_count = is_stalled.then(|| worker.stalled_tick_count.unwrap_or(0));
         let speed = if is_stalled { worker.status.speed } else { status.speed };
         (worker.status, worker.silent_tick_count) = (WorkerStatus { speed, ..status }, 0);
+        if is_stalled {
+            self.record_backlog(worker_index);
+        }
+    }
+
+    /// Records that a worker has said that it is behind.
+    pub(super) fn record_backlog(&mut self, worker_index: usize) {
+        self.workers[worker_index].behind_time = Some(self.now);
+    }
+
+    /// Returns whether a worker has been behind within the last `duration`.
+    pub(super) fn was_behind(&self, worker_index: usize, duration: Duration) -> bool {
+        self.workers[worker_index].behind_time.is_some_and(|time| self.now - time <= duration)
+    }
+
+    pub(super) fn is_stalled(&self, worker_index: usize) -> bool {
+        self.workers[worker_index].stalled_tick_count.is_some()
+    }
+
+    /// Returns the weight of a worker for the keys of `version`. Only a usable holder has more than 0.
+    pub(super) fn get_weight(&self, worker_index: usize, version: VersionKey) -> f64 {
+        let holder = self.get_usable_status(worker_index).filter(|status| status.held.contains(&version));
+        let factor = if self.is_stalled(worker_index) { STALLED_WEIGHT_FACTOR } else { 1.0 };
+        holder.map_or(0.0, |status| factor * f64::from(status.speed.max(1)))
     }
 
     /// Runs once in every batch tick.
@@ -114,13 +149,12 @@ impl WorkerHealth {
         self.now = now;
         for worker in &mut self.workers {
             worker.silent_tick_count = worker.silent_tick_count.saturating_add(1);
-            worker.stalled_tick_count = worker.stalled_tick_count.map(|count| MAX_COMMON_STALL_TICKS.min(count + 1));
+            worker.stalled_tick_count = worker.stalled_tick_count.map(|count| MAX_STALL_TICKS.min(count + 1));
         }
-        self.has_timely_worker = self.workers.iter().enumerate().any(|(index, worker)| {
-            let is_timely = worker.missed_probe_count < LATE_PROBE_COUNT && worker.stalled_tick_count.is_none();
-            is_timely && self.get_responsive_status(index).is_some() && !self.is_excluded(index)
-        });
-        self.max_stalled_ticks = self.choose_stall_limit();
+        let is_timely = |(index, worker): (usize, &WorkerState)| {
+            !worker.is_late() && self.get_responsive_status(index).is_some() && !self.is_excluded(index)
+        };
+        self.has_timely_worker = self.assignment.is_pool() && self.workers.iter().enumerate().any(is_timely);
         self.min_usable_count = self.iter_sets().map(Iterator::count).min().unwrap_or(0);
     }
 
@@ -151,12 +185,11 @@ impl WorkerHealth {
         if self.assignment.is_pool() && self.min_usable_count > 0 { spare_count.max(0) } else { spare_count }
     }
 
-    /// Returns whether each set has enough usable workers that have not reported a speed of 0 for longer than a common stall.
+    /// Returns whether each set has enough usable workers that have not reported a speed of 0 for long.
     pub fn has_answering_workers(&self) -> bool {
         let required_count = if self.assignment.is_pool() { 1 } else { self.assignment.get_required_count() };
         let is_answering = |&index: &usize| {
-            self.get_usable_status(index).is_some()
-                && self.workers[index].stalled_tick_count < Some(MAX_COMMON_STALL_TICKS)
+            self.get_usable_status(index).is_some() && self.workers[index].stalled_tick_count < Some(MAX_STALL_TICKS)
         };
         self.iter_set_indices().all(|indices| indices.filter(is_answering).count() >= required_count)
     }
@@ -169,7 +202,7 @@ impl WorkerHealth {
             .collect()
     }
 
-    /// Returns the node indices of the workers that are silent, empty, stalled, late or left out.
+    /// Returns the node indices of the workers that are silent, empty, late or left out.
     pub fn get_unusable_workers(&self) -> Vec<usize> {
         (0..self.workers.len())
             .filter(|&index| self.get_usable_status(index).is_none())
@@ -183,20 +216,22 @@ impl WorkerHealth {
         (worker.silent_tick_count <= MAX_SILENT_TICKS && !worker.status.held.is_empty()).then_some(&worker.status)
     }
 
-    /// Returns the status of a worker that is neither silent, empty, stalled, late nor left out.
+    /// Returns the status of a worker that is neither silent, empty, late nor left out.
     pub(super) fn get_usable_status(&self, worker_index: usize) -> Option<&WorkerStatus> {
-        let is_stalled = self.workers[worker_index].stalled_tick_count >= Some(self.max_stalled_ticks);
-        let is_late = self.has_timely_worker && self.workers[worker_index].missed_probe_count >= LATE_PROBE_COUNT;
-        self.get_responsive_status(worker_index).filter(|_| !is_stalled && !is_late && !self.is_excluded(worker_index))
+        let is_late = self.has_timely_worker && self.workers[worker_index].is_late();
+        self.get_responsive_status(worker_index).filter(|_| !is_late && !self.is_excluded(worker_index))
     }
 
-    /// Records whether a worker has answered in time a probe that some worker has. Silence and stalls count by themselves.
-    pub(super) fn record_probe(&mut self, worker_index: usize, is_answered: bool) {
-        let is_responsive = self.get_responsive_status(worker_index).is_some();
+    /// Records whether a worker has answered in time a probe that some worker has.
+    ///
+    /// A miss does not count if the worker is silent, or was behind within the probe's `timeout`. Its keys have moved for
+    /// that cause already, and the miss would take it out of the pool after its recovery.
+    pub(super) fn record_probe(&mut self, worker_index: usize, is_answered: bool, timeout: Duration) {
+        let is_explained = self.get_responsive_status(worker_index).is_none() || self.was_behind(worker_index, timeout);
         let worker = &mut self.workers[worker_index];
         if is_answered {
             worker.missed_probe_count = worker.missed_probe_count.saturating_sub(1);
-        } else if is_responsive && worker.stalled_tick_count.is_none() {
+        } else if !is_explained {
             worker.missed_probe_count = MAX_MISSED_PROBE_COUNT.min(worker.missed_probe_count + 1);
         }
     }
@@ -218,21 +253,6 @@ impl WorkerHealth {
             );
         }
         self.workers[worker_index].excluded_until = self.now + EXCLUSION_TIME;
-    }
-
-    /// Returns the ticks after which the keys of a stalled worker go to others, which must be able to take them.
-    fn choose_stall_limit(&self) -> u32 {
-        let candidates = (0..self.workers.len())
-            .filter(|&index| self.get_responsive_status(index).is_some() && !self.is_excluded(index));
-        let stalls = candidates.map(|index| self.workers[index].stalled_tick_count);
-        let recent_count = stalls.clone().flatten().filter(|&count| count < MAX_COMMON_STALL_TICKS).count();
-        if !self.assignment.is_pool() || stalls.clone().all(|count| count.is_some()) {
-            u32::MAX
-        } else if recent_count > self.workers.len() - self.assignment.get_required_count() {
-            MAX_COMMON_STALL_TICKS
-        } else {
-            0
-        }
     }
 
     /// Returns the statuses of the usable workers of each set.

@@ -6,7 +6,7 @@ mod pool;
 mod probes;
 
 use blindlist_link::FrameWriter;
-use blindlist_protocol::messages::batch::{AnswerHeader, BatchLayout, KeyHeader, SlotAddress};
+use blindlist_protocol::messages::batch::{AnswerHeader, BatchLayout, KeyHeader, OwnerTag, SlotAddress};
 use blindlist_protocol::messages::control::WorkerStatus;
 use blindlist_protocol::messages::push_frame;
 use blindlist_protocol::{ConfigError, OperatorSettings, SecretKey, Trust, WorkerAssignment};
@@ -117,6 +117,15 @@ impl Workers {
         self.health.handle_status(self.get_worker_index(node_index), status);
     }
 
+    /// Records that the worker with `node_index` does not expect to answer the keys with `owner_tags` in time.
+    pub fn handle_declined_keys(&mut self, node_index: usize, owner_tags: &[OwnerTag]) {
+        let worker_index = self.get_worker_index(node_index);
+        if let Dispatcher::Pool(pool) = &mut self.dispatcher {
+            self.health.record_backlog(worker_index);
+            pool.add_declined_keys(worker_index, owner_tags);
+        }
+    }
+
     fn get_worker_index(&self, node_index: usize) -> usize {
         self.health.find_worker(node_index).expect("only the workers of the cell have links")
     }
@@ -194,7 +203,7 @@ impl Workers {
         }
     }
 
-    /// Returns how many keys went to a second worker because the first had become unusable.
+    /// Returns how many keys went to a second worker because the first had declined them or become unusable.
     pub fn get_repeated_key_count(&self) -> u64 {
         match &self.dispatcher {
             Dispatcher::Coded(_) => 0,

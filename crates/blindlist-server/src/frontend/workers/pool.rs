@@ -1,4 +1,4 @@
-//! A pool of whole-table workers: each key goes to one, and once more to another if that one becomes unusable.
+//! A pool of whole-table workers: each key goes to one, and once more to another if that one will not answer in time.
 //!
 //! The repetition leaks nothing. The operator cannot tell real keys from dummies, and its links have a constant size.
 
@@ -6,7 +6,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use blindlist_protocol::messages::batch::{BatchLayout, KeyHeader, SlotAddress};
+use blindlist_protocol::messages::batch::{BatchLayout, KeyHeader, OwnerTag, SlotAddress};
 use blindlist_protocol::{LinkProfile, OperatorSettings, SecretKey, VersionKey, encode};
 use blindlist_runtime::{PREFETCH_COUNT, Random, Time, prefetch_buffer};
 use twox_hash::XxHash3_64;
@@ -20,6 +20,8 @@ const MAX_LINK_UTILIZATION: f64 = 0.95;
 const MAX_BACKLOG_TICKS: usize = 2;
 /// A repeated key needs this many ticks: one for each direction, and one for the scan.
 const REPETITION_TICKS: u32 = 3;
+/// A worker that was behind within this fraction of `reply_timeout` has no room for the keys of another.
+const BEHIND_FRACTION: f64 = 0.25;
 
 struct RoutedKeys {
     slot: SlotKeys,
@@ -33,6 +35,8 @@ struct WorkerQueues {
     unsent: VecDeque<RoutedKeys>,
     /// Kept until their deadline.
     sent: VecDeque<RoutedKeys>,
+    /// The keys that the worker has declined since the last tick.
+    declined_tags: Vec<OwnerTag>,
 }
 
 pub(super) struct Pool {
@@ -99,6 +103,10 @@ impl Pool {
         self.link_slot_count = link_slot_count;
     }
 
+    pub fn add_declined_keys(&mut self, worker_index: usize, owner_tags: &[OwnerTag]) {
+        self.queues[worker_index].declined_tags.extend(owner_tags);
+    }
+
     pub fn dispatch_keys(
         &mut self,
         now: Time,
@@ -120,23 +128,21 @@ impl Pool {
                 self.free_keys.push(expired.slot.keys);
             }
             if health.get_usable_status(worker_index).is_none() {
-                let WorkerQueues { unsent, sent } = std::mem::take(queues);
+                let WorkerQueues { unsent, sent, .. } = std::mem::take(queues);
                 self.repeat_keys(now, health, (Some(worker_index), sent.into_iter().chain(unsent)), &mut is_awaited);
-            } else if health.has_missed_tick(worker_index) {
-                let is_urgent = |routed: &mut RoutedKeys| routed.deadline - now <= self.last_repetition_time;
-                let urgent = Vec::from_iter(std::iter::from_fn(|| queues.sent.pop_front_if(is_urgent)));
-                self.repeat_keys(now, health, (Some(worker_index), urgent.into_iter()), &mut is_awaited);
+            } else {
+                self.offload_keys(now, health, worker_index, &mut is_awaited);
             }
         }
         for slot in batch {
-            if let Some(worker_index) = self.select_worker(health, &slot.header, None) {
+            if let Some(worker_index) = self.select_worker(health, &slot.header, |_| true) {
                 self.queues[worker_index].unsent.push_back(RoutedKeys { slot, deadline, is_repeatable: true });
             }
         }
     }
 
     pub fn write_keys(&mut self, now: Time, worker_index: usize, mut push_keys: impl FnMut(&KeyHeader, &[u8])) {
-        let WorkerQueues { unsent, sent } = &mut self.queues[worker_index];
+        let WorkerQueues { unsent, sent, .. } = &mut self.queues[worker_index];
         // The order of arrival would make every key of an overloaded link late. Probes and repeated keys stay first.
         if unsent.len() > MAX_BACKLOG_TICKS * self.link_slot_count {
             unsent.make_contiguous().sort_by_key(|routed| (routed.is_repeatable, Reverse(routed.slot.header.priority)));
@@ -157,18 +163,16 @@ impl Pool {
     /// Returns the weights of the holders of `version`, limited so that each one's share of the taken leases fits its link.
     fn get_weights(&mut self, health: &WorkerHealth, version: VersionKey) -> &[f64] {
         self.weights.entry(version).or_insert_with(|| {
-            let mut weights = Vec::from_iter((0..health.get_worker_count()).map(|worker_index| {
-                let holder = health.get_usable_status(worker_index).filter(|status| status.held.contains(&version));
-                holder.map_or(0.0, |status| status.speed.max(1).into())
-            }));
-            let load_factor = (self.lease_count as f64 / self.leases_per_group as f64).max(1.0);
+            let mut weights =
+                Vec::from_iter((0..health.get_worker_count()).map(|index| health.get_weight(index, version)));
+            let load_factor = self.lease_count.max(1) as f64 / self.leases_per_group as f64;
             let slot_count = load_factor * self.leased_slot_count as f64;
             limit_weights(&mut weights, MAX_LINK_UTILIZATION * self.link_slot_count as f64 / slot_count);
             weights
         })
     }
 
-    /// Moves the unanswered `keys` of an unusable, silent or removed worker to the front of other queues.
+    /// Moves the unanswered `keys` of an unusable or removed worker to the front of other queues.
     ///
     /// A timeout for each key would repeat many keys without any fault, so only the worker's state triggers this.
     fn repeat_keys(
@@ -178,7 +182,7 @@ impl Pool {
         (worker_index, keys): (Option<usize>, impl DoubleEndedIterator<Item = RoutedKeys>),
         is_awaited: &mut impl FnMut(&SlotAddress) -> bool,
     ) {
-        for mut routed in keys.rev() {
+        for routed in keys.rev() {
             // A worker that is left out still gets its probes.
             if let Some(worker_index) = worker_index
                 && routed.slot.header.address.lease_index == SlotAddress::PROBE_LEASE_INDEX
@@ -187,13 +191,54 @@ impl Pool {
             } else if routed.is_repeatable
                 && routed.deadline > now
                 && is_awaited(&routed.slot.header.address)
-                && let Some(other_index) = self.select_worker(health, &routed.slot.header, worker_index)
+                && let Some(other_index) =
+                    self.select_worker(health, &routed.slot.header, |index| Some(index) != worker_index)
             {
-                routed.is_repeatable = false;
-                self.queues[other_index].unsent.push_front(routed);
-                self.repeated_key_count += 1;
+                self.queue_repetition(other_index, routed);
             }
         }
+    }
+
+    /// Repeats the sent keys that a usable worker is not expected to answer in time, as far as other workers have room.
+    ///
+    /// In overload every worker is behind, so nothing is repeated.
+    fn offload_keys(
+        &mut self,
+        now: Time,
+        health: &WorkerHealth,
+        worker_index: usize,
+        is_awaited: &mut impl FnMut(&SlotAddress) -> bool,
+    ) {
+        let mut declined_tags = std::mem::take(&mut self.queues[worker_index].declined_tags);
+        // The keys with at most this time left are at risk.
+        let max_time = match (health.is_stalled(worker_index), health.has_missed_tick(worker_index)) {
+            (true, _) => Duration::MAX,
+            (false, true) => self.last_repetition_time,
+            (false, false) => Duration::ZERO,
+        };
+        let behind_time = self.reply_timeout.mul_f64(BEHIND_FRACTION);
+        let has_room = |index| index != worker_index && !health.was_behind(index, behind_time);
+        if (max_time.is_zero() && declined_tags.is_empty()) || !(0..self.queues.len()).any(has_room) {
+            return;
+        }
+        declined_tags.sort_unstable();
+        for routed in std::mem::take(&mut self.queues[worker_index].sent).into_iter().rev() {
+            let header = &routed.slot.header;
+            if (routed.deadline - now <= max_time || declined_tags.binary_search(&header.address.owner_tag).is_ok())
+                && is_awaited(&header.address)
+                && let Some(other_index) = self.select_worker(health, header, has_room)
+                && self.queues[other_index].unsent.len() < MAX_BACKLOG_TICKS * self.link_slot_count
+            {
+                self.queue_repetition(other_index, routed);
+            } else {
+                self.queues[worker_index].sent.push_front(routed);
+            }
+        }
+    }
+
+    fn queue_repetition(&mut self, worker_index: usize, routed: RoutedKeys) {
+        self.queues[worker_index].unsent.push_front(RoutedKeys { is_repeatable: false, ..routed });
+        self.repeated_key_count += 1;
     }
 
     /// Chooses among the holders of the key's version by weighted rendezvous hashing.
@@ -203,7 +248,7 @@ impl Pool {
         &mut self,
         health: &WorkerHealth,
         header: &KeyHeader,
-        excluded_index: Option<usize>,
+        is_candidate: impl Fn(usize) -> bool,
     ) -> Option<usize> {
         let mut hasher = blake3::Hasher::new_keyed(&self.routing_key);
         hasher.update(&header.address.lease_index.to_bytes()).update(&header.address.slot_index.to_bytes());
@@ -213,10 +258,7 @@ impl Pool {
             // The smallest of exponential variables with these rates is each worker's in proportion to its rate.
             let bits = XxHash3_64::oneshot_with_seed(seed, &(health.get_node_index(worker_index) as u64).to_le_bytes());
             let score = -(((bits >> 32) as f64 + 0.5) / 2f64.powi(32)).ln() / weight;
-            if best.is_none_or(|(best_score, _)| score < best_score)
-                && Some(worker_index) != excluded_index
-                && *weight > 0.0
-            {
+            if best.is_none_or(|(best_score, _)| score < best_score) && is_candidate(worker_index) && *weight > 0.0 {
                 best = Some((score, worker_index));
             }
         }

@@ -58,7 +58,7 @@ impl Probes {
             now >= probe.deadline || probe.answers.iter().all(|(_, answers)| answers.decodable_time.is_some())
         };
         while let Some(probe) = self.pending.pop_front_if(is_finished) {
-            probe.compare_answers(health);
+            probe.compare_answers(health, self.timeout);
         }
         let interval = ROUND_TIME / health.get_worker_count().div_ceil(WORKERS_PER_PROBE) as u32;
         if now - self.next_probe_time > ROUND_TIME {
@@ -136,11 +136,11 @@ impl Probes {
 }
 
 impl Probe {
-    fn compare_answers(&self, health: &mut WorkerHealth) {
+    fn compare_answers(&self, health: &mut WorkerHealth, timeout: Duration) {
         let complete = self.answers.iter().filter(|(_, answers)| answers.decodable_time.is_some());
         if complete.clone().next().is_some() {
             for (worker_index, answers) in &self.answers {
-                health.record_probe(*worker_index, answers.decodable_time.is_some());
+                health.record_probe(*worker_index, answers.decodable_time.is_some(), timeout);
             }
         }
         let count_equal = |bytes: &[u8]| complete.clone().filter(|(_, other)| other.bytes == bytes).count();

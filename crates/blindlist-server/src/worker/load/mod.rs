@@ -5,6 +5,7 @@
 
 mod speed;
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use blindlist_protocol::OperatorSettings;
@@ -18,7 +19,7 @@ use super::rotation::AdmissionLimits;
 /// and the members of a group, which see a change at different times, then send more keys to two workers.
 const DELAY_GAIN: f64 = 0.7;
 /// The time constant of the weight's moving average.
-const WEIGHT_AVERAGING_TIME: Duration = Duration::from_millis(300);
+const WEIGHT_AVERAGING_TIME: Duration = Duration::from_millis(150);
 /// A full rotation of a pool has the fewest blocks of keys that take this fraction of `reply_timeout`. More blocks are
 /// no faster per key, and would take time from the queue, which absorbs changes of the speed.
 const ROTATION_FRACTION: f64 = 0.2;
@@ -28,8 +29,12 @@ const MAX_OVERLAP_FRACTION: f64 = 0.55;
 const MIN_CODED_ACTIVE_LIMIT: usize = 512;
 /// A longer gap between two calls is a pause of the process, which says nothing about the speed afterwards.
 const MAX_TICKS_PER_SAMPLE: u32 = 4;
-/// A step that takes a tick more than this multiple of its expected time shows a lower speed.
-const SLOWDOWN_FACTOR: f64 = 1.25;
+/// A step whose time differs from the expected one by this factor, and by the error of its measurement, shows a new speed.
+const SPEED_CHANGE_FACTOR: f64 = 1.25;
+/// That error, in ticks. The end of a step is seen when the next link sends.
+const STEP_TIME_ERROR_TICKS: f64 = 0.6;
+/// What remains of the earlier samples after such a step. With less, one long step would make queued keys expire.
+const SPEED_CHANGE_DECAY: f64 = 0.25;
 /// A step that takes this many ticks more than twice its expected time has stalled.
 const STALL_TICK_COUNT: u32 = 3;
 
@@ -42,6 +47,9 @@ enum RotationSize {
 }
 
 pub(super) struct LoadControl {
+    /// The estimate from the completed steps.
+    completed_speed: SpeedEstimate,
+    /// The same, with the current step if that is overdue.
     speed: SpeedEstimate,
     rotation_size: RotationSize,
     /// The slices of one stripe. A step scans one of each stripe.
@@ -62,6 +70,8 @@ pub(super) struct LoadControl {
     /// The time between the last two calls of `advance_time`.
     elapsed: Duration,
     weight: f64,
+    /// The weights of the last `reply_timeout` with their times, oldest first.
+    recent_weights: VecDeque<(Time, f64)>,
 }
 
 impl LoadControl {
@@ -77,8 +87,10 @@ impl LoadControl {
         // A key waits for a step, takes a rotation, and its link drains the answers of a step in 0.6 steps.
         let transit_time = (2 * tick_interval).min(reply_timeout / 2);
         let max_rotation_time = (reply_timeout - transit_time).div_f64(1.0 + 1.6 / slice_count as f64);
+        let speed = SpeedEstimate::new(tick_interval.min(max_rotation_time / 2), stripe_count);
         Self {
-            speed: SpeedEstimate::new(tick_interval.min(max_rotation_time / 2), stripe_count),
+            completed_speed: speed,
+            speed,
             rotation_size: if assignment.is_pool() {
                 RotationSize::Blocks(stripe_count * block_key_count)
             } else {
@@ -96,13 +108,15 @@ impl LoadControl {
             last_time: Time::default(),
             elapsed: Duration::ZERO,
             weight: 0.0,
+            recent_weights: VecDeque::new(),
         }
     }
 
     /// Follows a change of the stripes that the frontends' slots read. The estimate of the speed adapts by itself.
     pub fn set_stripe_count(&mut self, stripe_count: usize, block_key_count: usize) {
         self.stripe_count = stripe_count;
-        self.speed.set_stripe_count(stripe_count);
+        self.completed_speed.set_stripe_count(stripe_count);
+        self.speed = self.completed_speed;
         if let RotationSize::Blocks(key_count) = &mut self.rotation_size {
             *key_count = stripe_count * block_key_count;
         }
@@ -128,25 +142,46 @@ impl LoadControl {
     /// Records that one slice was scanned for `key_count` keys.
     pub fn record_step(&mut self, key_count: usize) {
         self.remaining_slice_count -= key_count;
+        self.completed_speed = self.estimate_after_step(key_count);
+        (self.speed, self.pending_time) = (self.completed_speed, Duration::ZERO);
+    }
+
+    /// Returns the estimate after a step with `key_count` keys that ends now.
+    fn estimate_after_step(&self, key_count: usize) -> SpeedEstimate {
         // Beyond this a step is a stall, and a longer one would only delay the recovery.
-        let duration = std::mem::take(&mut self.pending_time).min(2 * self.max_rotation_time);
-        // The past says little about a worker that has slowed down.
-        if duration > self.estimate_step_time(key_count).mul_f64(SLOWDOWN_FACTOR) + self.tick_interval {
-            self.speed.decay_samples(0.25);
+        let duration = self.pending_time.min(2 * self.max_rotation_time);
+        let (mut speed, expected) = (self.completed_speed, self.estimate_step_time(key_count));
+        // The past says little about a worker whose speed has changed.
+        if self.is_much_longer(duration.max(expected), duration.min(expected)) {
+            speed.decay_samples(SPEED_CHANGE_DECAY);
         }
-        self.speed.record_sample(key_count, 1.0 / self.slice_count as f64, duration);
+        speed.record_sample(key_count, 1.0 / self.slice_count as f64, duration);
+        speed
+    }
+
+    fn is_much_longer(&self, duration: Duration, other: Duration) -> bool {
+        duration > other.mul_f64(SPEED_CHANGE_FACTOR) + self.tick_interval.mul_f64(STEP_TIME_ERROR_TICKS)
     }
 
     /// Runs after the time and the steps are recorded. `active_counts` are the keys of the current step and of all batches.
     pub fn update_weight(&mut self, active_counts: [usize; 2]) {
         [self.active_count, self.rotating_count] = active_counts;
+        let is_overdue = self.is_much_longer(self.pending_time, self.estimate_step_time(self.active_count));
+        self.speed = if is_overdue { self.estimate_after_step(self.active_count) } else { self.completed_speed };
         let weight = self.estimate_speed() * (-DELAY_GAIN * self.estimate_backlog().as_secs_f64()).exp();
         self.weight += (weight - self.weight) * self.elapsed.div_duration_f64(self.elapsed + WEIGHT_AVERAGING_TIME);
+        self.recent_weights.drain(..self.count_older_weights(self.reply_timeout));
+        self.recent_weights.push_back((self.last_time, self.weight));
     }
 
-    /// Returns the weight by which frontends route keys to the worker, or 0 while its scan stalls.
-    pub fn get_weight(&self) -> u32 {
-        if self.is_stalled() { 0 } else { (self.weight as u32).max(1) }
+    fn count_older_weights(&self, age: Duration) -> usize {
+        self.recent_weights.partition_point(|&(time, _)| self.last_time - time > age)
+    }
+
+    /// Returns the weight by which frontends route keys to the worker as it was `age` ago, or 0 while its scan stalls.
+    pub fn get_weight(&self, age: Duration) -> u32 {
+        let weight = self.recent_weights.get(self.count_older_weights(age)).map_or(0.0, |&(_, weight)| weight);
+        if self.is_stalled() { 0 } else { (weight as u32).max(1) }
     }
 
     /// Returns the keys per second of full rotations, or 0 while the scan stalls.
@@ -201,7 +236,7 @@ impl LoadControl {
     }
 
     fn estimate_step_time(&self, key_count: usize) -> Duration {
-        self.speed.estimate_duration(key_count) / self.slice_count as u32
+        self.completed_speed.estimate_duration(key_count) / self.slice_count as u32
     }
 
     fn is_stalled(&self) -> bool {

@@ -10,9 +10,10 @@ const FIXED_COST_KEY_COUNT: f64 = 128.0;
 /// plus the keys that the worker completes in this time.
 const FIXED_COST_SECONDS: f64 = 0.015;
 /// The busy time over which the estimate is averaged.
-const AVERAGING_SECONDS: f64 = 3.0;
+const AVERAGING_SECONDS: f64 = 1.5;
 
 /// Exponentially weighted sums of the completed keys and rotations, and of the time that they took.
+#[derive(Clone, Copy)]
 pub(super) struct SpeedEstimate {
     fixed_key_count: f64,
     key_count: f64,

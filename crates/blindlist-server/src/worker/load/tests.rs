@@ -97,7 +97,7 @@ impl ModelWorker {
         let active_count = self.count_active_keys();
         self.load.update_weight([active_count, active_count + self.other_cohorts.iter().sum::<usize>()]);
         self.weights.pop_front();
-        self.weights.push_back(self.load.get_weight());
+        self.weights.push_back(self.load.get_weight(Duration::ZERO));
     }
 
     fn admit_keys(&mut self, limits: AdmissionLimits) {
@@ -203,16 +203,16 @@ fn restarted_worker_regains_its_share_within_half_a_minute() {
 fn stalled_step_publishes_no_weight_until_it_ends() {
     let (mut workers, mut now) = ([ModelWorker::new(2500.0, 55.0)], Time::default());
     run_pool(&mut workers, &mut now, 2000.0, 30);
-    let weight = workers[0].load.get_weight();
+    let weight = workers[0].load.get_weight(Duration::ZERO);
     workers[0].speed = 0.0;
     for _ in 0..30 {
         now += STEP;
         workers[0].run_step(now, 0.0);
     }
-    assert_eq!((workers[0].load.get_weight(), workers[0].load.get_speed()), (0, 0));
+    assert_eq!((workers[0].load.get_weight(Duration::ZERO), workers[0].load.get_speed()), (0, 0));
     workers[0].speed = 2500.0;
     run_pool(&mut workers, &mut now, 2000.0, 1);
-    assert!(workers[0].load.get_weight() > 0);
+    assert!(workers[0].load.get_weight(Duration::ZERO) > 0);
     run_pool(&mut workers, &mut now, 2000.0, 14);
-    assert!(workers[0].load.get_weight().abs_diff(weight) < weight / 10);
+    assert!(workers[0].load.get_weight(Duration::ZERO).abs_diff(weight) < weight / 10);
 }

@@ -3,6 +3,7 @@
 mod faults;
 mod load;
 mod membership;
+mod slowdowns;
 mod zones;
 
 use std::time::Duration;
@@ -28,6 +29,7 @@ struct PoolParameters {
     slot_rate: f64,
     /// One client stands for this many, which saves their handshakes and status frames.
     slots_per_client: u16,
+    stripe_count: u8,
     row_ranges: usize,
     datagram_size: usize,
     tick: Duration,
@@ -46,6 +48,7 @@ impl PoolParameters {
             fixed_seconds: 0.1,
             slot_rate,
             slots_per_client,
+            stripe_count: 1,
             row_ranges: 2,
             datagram_size: 9000,
             tick: TICK,
@@ -77,6 +80,9 @@ impl Pool {
         let mut spec = create_spec(Profile::Fleet, parameters.tick.as_millis() as u32, client_count, 1);
         spec.generation.slots_per_request = parameters.slots_per_client;
         spec.generation.max_records = 7000 * parameters.row_ranges as u64;
+        if parameters.stripe_count > 1 {
+            spec.set_stripe_count(Profile::Fleet, parameters.stripe_count).unwrap();
+        }
         let settings = &mut spec.settings;
         (settings.pool_workers, settings.data_shards, settings.parity_shards) =
             (parameters.speeds.len(), 1, parameters.spare_count);
