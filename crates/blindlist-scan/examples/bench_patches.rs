@@ -4,7 +4,7 @@
 
 use std::time::Instant;
 
-use blindlist_scan::{Backend, Coding, Overlay, PatchExpander, Slice, encode_slice, encode_slice_patch};
+use blindlist_scan::{Backend, Coding, Overlay, PatchExpander, PatchedSlice, Slice, encode_slice, encode_slice_patch};
 use blindlist_table::{CellPatch, Change, Geometry, Record, Stripe, Table, ThreatType};
 use rand_chacha::ChaCha8Rng;
 use rand_chacha::rand_core::{Rng, SeedableRng};
@@ -45,14 +45,13 @@ fn main() {
         let mut expander = PatchExpander::new(CellPatch::decode(geometry, &diff.cells).unwrap());
         let (mut patch, mut xor_size) = (Vec::new(), 0);
         for (slices, overlays) in stripes.iter().zip(&mut overlays) {
+            let partitions = slices.iter().zip(&*overlays);
+            let partitions = Vec::from_iter(
+                partitions.map(|(slice, overlays)| PatchedSlice { slice, overlays: Vec::from_iter(overlays) }),
+            );
             let derive_overlay = |slice: &Slice| {
-                let read_value = |partition: usize, level, index, offset, value: &mut [u8]| {
-                    slices[partition].read_value(level, index, offset, value);
-                    let overlays: &[Overlay] = &overlays[partition];
-                    overlays.iter().for_each(|overlay| overlay.xor_value(level, index, offset, value));
-                };
                 let spec = slice.spec();
-                measure_time(&mut expand, || expander.expand_slice(&spec, &mut patch, read_value)).unwrap();
+                measure_time(&mut expand, || expander.expand_slice(&spec, &partitions, &mut patch)).unwrap();
                 assert!(patch == measure_time(&mut encode, || encode_slice_patch(diff, &spec)), "spec={spec:?}");
                 xor_size += patch.len();
                 measure_time(&mut pack, || Overlay::new(slice.backend(), spec, &[&patch]).unwrap())

@@ -30,7 +30,7 @@ mod top_levels;
 
 pub use backend::{Backend, ParseBackendError};
 pub use benchmark::{BenchmarkError, BenchmarkOptions, BenchmarkReport, run_benchmark};
-pub use cell_patch::PatchExpander;
+pub use cell_patch::{PatchExpander, PatchedSlice};
 pub use coding::{Coding, CodingError, MAX_SHARD_COUNT, SliceSpec};
 pub use decoder::{DecodeError, Decoded, Decoder};
 pub use encode::{encode_slice, encode_slice_patch, patch_encoded_slice};

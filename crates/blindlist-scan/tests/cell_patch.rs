@@ -1,6 +1,8 @@
 //! Compares the expansion of cell patches with the XOR patches of the table's diffs.
 
-use blindlist_scan::{Backend, Coding, PatchExpander, Slice, encode_slice, encode_slice_patch, patch_encoded_slice};
+use blindlist_scan::{
+    Backend, Coding, PatchExpander, PatchedSlice, Slice, encode_slice, encode_slice_patch, patch_encoded_slice,
+};
 use blindlist_table::{
     BOTH_STRIPE_COUNTS, CellPatch, Change, Geometry, MAX_DETAIL_SIZE, Node, Record, Stripe, Table, TableDiff,
     ThreatType,
@@ -51,11 +53,10 @@ fn load_slices(backend: Backend, table: &Table, stripe: Stripe, range_count: usi
 
 fn expand_slices(slices: &[Slice], cells: &[u8]) -> Vec<Option<(Vec<u8>, Node)>> {
     let mut expander = PatchExpander::new(CellPatch::decode(slices[0].spec().coding().geometry(), cells).unwrap());
+    let partitions = Vec::from_iter(slices.iter().map(|slice| PatchedSlice { slice, overlays: Vec::new() }));
     let expand_slice = |slice: &Slice| {
         let mut patch = Vec::new();
-        let root = expander.expand_slice(&slice.spec(), &mut patch, |partition, level, index, offset, value| {
-            slices[partition].read_value(level, index, offset, value);
-        });
+        let root = expander.expand_slice(&slice.spec(), &partitions, &mut patch);
         root.map(|root| (patch, root))
     };
     slices.iter().map(expand_slice).collect()

@@ -13,10 +13,11 @@
 
 use std::borrow::Cow;
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 
-use crate::encoding::{DecodeError, Reader};
+use crate::encoding::{DecodeError, Reader, xor_arrays};
 use crate::geometry::{CELLS_PER_ROW, Geometry, LEAF_LEVELS, LEAF_ROWS};
-use crate::merkle::{EMPTY_HASH, Node, TreeId};
+use crate::merkle::{Node, TreeId};
 use crate::merkle_tree::PathHashes;
 use crate::placement::CellId;
 use crate::record::CompactRecord;
@@ -37,8 +38,11 @@ pub(crate) enum CellSource<'a> {
 
 /// The rows and stored Merkle values of one stripe of a table.
 pub trait StripeReader {
-    /// Fills `value` from the byte `offset` on of the row (`level` 0) or node `index` of `subtable`.
-    fn read_value(&self, subtable: usize, level: u32, index: u32, offset: usize, value: &mut [u8]);
+    /// Fills `values` with the rows (`level` 0) or nodes of `subtable` that have the ascending `indices`.
+    fn gather_values(&mut self, subtable: usize, level: u32, indices: &[u32], values: &mut [u8]);
+
+    /// Fills `cell` with the one in `column` of the row `index` of `subtable`.
+    fn read_cell(&self, subtable: usize, index: u32, column: usize, cell: &mut [u8]);
 }
 
 /// Appends the entry of `cell` to an encoded [`CellPatch`].
@@ -109,7 +113,7 @@ impl<'a> CellPatch<'a> {
         &self,
         stripe: Stripe,
         subtable: usize,
-        old: &impl StripeReader,
+        old: &mut impl StripeReader,
         mut add_difference: impl FnMut(u32, u32, &[u8]),
     ) -> Option<Node> {
         let (id, row_size) = (TreeId { stripe, subtable }, stripe.row_size());
@@ -119,48 +123,37 @@ impl<'a> CellPatch<'a> {
         let first_cell = (subtable * self.geometry.row_count() as usize * CELLS_PER_ROW) as CellId;
         let unchanged = [(first_cell, CellSource::Cell(first_cell))];
         let entries = if entries.is_empty() { &unchanged } else { entries };
-        let ascend = |paths: &mut PathHashes<2>, level, add_difference: &mut dyn FnMut(u32, u32, &[u8])| {
-            let get_stored_value = |index| {
-                let mut value = EMPTY_HASH;
-                old.read_value(subtable, level, index, 0, &mut value);
-                value
-            };
-            paths.ascend_level(level, get_stored_value, |index, [old, new]| {
-                let difference: Node = std::array::from_fn(|i| old[0][i] ^ old[1][i] ^ new[0][i] ^ new[1][i]);
-                add_difference(level, index, &difference);
-            })
-        };
         let has_same_group = |left: CellId, right: CellId, size: usize| left as usize / size == right as usize / size;
         let mut leaves =
             entries.chunk_by(|left, right| has_same_group(left.0, right.0, CELLS_PER_ROW * LEAF_ROWS)).peekable();
-        // The old and the new form of each changed row of a batch.
-        let (mut indices, mut rows, mut difference) = (Vec::new(), Vec::new(), vec![0; row_size]);
+        // The entries of each changed row of a batch, and the old and the new rows.
+        let (mut batch, mut rows, mut difference) = (Vec::new(), [Vec::new(), Vec::new()], vec![0; row_size]);
         let mut leaf_paths = PathHashes::from_rows(id, Vec::new(), |_, _| &[]);
         while let Some(leaf) = leaves.next() {
-            for changes in leaf.chunk_by(|left, right| has_same_group(left.0, right.0, CELLS_PER_ROW)) {
-                let (index, start) = (self.locate_cell(changes[0].0).1, 2 * indices.len() * row_size);
-                rows.resize(rows.len().max(start + 2 * row_size), 0);
-                let (old_row, new_row) = rows[start..][..2 * row_size].split_at_mut(row_size);
-                old.read_value(subtable, 0, index, 0, old_row);
-                new_row.copy_from_slice(old_row);
+            batch.extend(leaf.chunk_by(|left, right| has_same_group(left.0, right.0, CELLS_PER_ROW)));
+            if batch.len() < BATCH_ROW_COUNT && leaves.peek().is_some() {
+                continue;
+            }
+            let indices = Vec::from_iter(batch.iter().map(|changes| self.locate_cell(changes[0].0).1));
+            let [old_rows, new_rows] = &mut rows;
+            old_rows.resize(indices.len() * row_size, 0);
+            old.gather_values(subtable, 0, &indices, old_rows);
+            new_rows.clone_from(old_rows);
+            let row_pairs = old_rows.chunks(row_size).zip(new_rows.chunks_mut(row_size));
+            for ((changes, &index), (old_row, new_row)) in batch.drain(..).zip(&indices).zip(row_pairs) {
                 changes.iter().for_each(|&(cell, source)| self.write_cell(stripe, old, cell, source, new_row));
                 difference
                     .iter_mut()
                     .zip(old_row.iter().zip(new_row))
                     .for_each(|(byte, (old, new))| *byte = old ^ *new);
                 add_difference(0, index, &difference);
-                indices.push(index);
             }
-            if indices.len() >= BATCH_ROW_COUNT || leaves.peek().is_none() {
-                let get_row =
-                    |position: usize, version: usize| &rows[(2 * position + version) * row_size..][..row_size];
-                let mut paths = PathHashes::from_rows(id, std::mem::take(&mut indices), get_row);
-                (1..=LEAF_LEVELS).try_for_each(|level| ascend(&mut paths, level, &mut add_difference))?;
-                leaf_paths.append_nodes(paths);
-            }
+            let get_row = |position: usize, version: usize| &rows[version][position * row_size..][..row_size];
+            let mut paths = PathHashes::from_rows(id, indices, get_row);
+            ascend_levels(&mut paths, subtable, 1..=LEAF_LEVELS, old, &mut add_difference)?;
+            leaf_paths.append_nodes(paths);
         }
-        (LEAF_LEVELS + 1..=self.geometry.depth())
-            .try_for_each(|level| ascend(&mut leaf_paths, level, &mut add_difference))?;
+        ascend_levels(&mut leaf_paths, subtable, LEAF_LEVELS + 1..=self.geometry.depth(), old, &mut add_difference)?;
         leaf_paths.get_first_hashes().map(|[_, root]| root)
     }
 
@@ -186,8 +179,26 @@ impl<'a> CellPatch<'a> {
             CellSource::Record(record) => stripe.write_cell(record.to_record().as_bytes(), output),
             CellSource::Cell(source) => {
                 let (subtable, index, column) = self.locate_cell(source);
-                old.read_value(subtable, 0, index, column * size, output);
+                old.read_cell(subtable, index, column, output);
             }
         }
     }
+}
+
+/// Hashes the ancestors of `paths` at `levels` in the `old` and the new version, and reports how their values differ.
+fn ascend_levels(
+    paths: &mut PathHashes<2>,
+    subtable: usize,
+    mut levels: RangeInclusive<u32>,
+    old: &mut impl StripeReader,
+    add_difference: &mut impl FnMut(u32, u32, &[u8]),
+) -> Option<()> {
+    levels.try_for_each(|level| {
+        let read_values = |indices: &[u32], values: &mut [Node]| {
+            old.gather_values(subtable, level, indices, values.as_flattened_mut())
+        };
+        paths.ascend_level(level, read_values, |index, [old, new]| {
+            add_difference(level, index, &xor_arrays(&xor_arrays(&old[0], &old[1]), &xor_arrays(&new[0], &new[1])));
+        })
+    })
 }

@@ -35,7 +35,10 @@ pub fn compute_root<'a>(
     let (indices, rows): (Vec<_>, Vec<_>) = rows.unzip();
     let mut paths = PathHashes::from_rows(TreeId { stripe, subtable }, indices, |position, _| rows[position]);
     for level in 1..=geometry.depth() {
-        paths.ascend_level(level, |index| get_stored_value(level, index), |_, _| {})?;
+        let read_stored_values = |indices: &[u32], values: &mut [Node]| {
+            indices.iter().zip(values).for_each(|(&index, value)| *value = get_stored_value(level, index));
+        };
+        paths.ascend_level(level, read_stored_values, |_, _| {})?;
     }
     paths.get_first_hashes().map(|[root]| root)
 }
@@ -60,21 +63,25 @@ impl<const N: usize> PathHashes<N> {
 
     /// Replaces the nodes by their parents at `level`, whose indices and children it passes to `visit_parent` in order.
     ///
-    /// `get_stored_value` describes version 0. The result is `None` if it contradicts that version's hashes.
+    /// `read_stored_values` fills in those of version 0 for the parents' indices. The result is `None` if they
+    /// contradict that version's hashes.
     pub(crate) fn ascend_level(
         &mut self,
         level: u32,
-        get_stored_value: impl Fn(u32) -> Node,
+        read_stored_values: impl FnOnce(&[u32], &mut [Node]),
         mut visit_parent: impl FnMut(u32, &[[Node; 2]; N]),
     ) -> Option<()> {
         let mut children = Vec::from_iter(self.indices.drain(..).map(|index| get_parent_index(level, index)).zip(0..));
         // The children of a leaf's level form two ascending runs, which a stable sort merges.
         children.sort_by_key(|child: &(_, u32)| child.0);
-        let mut pairs = Vec::with_capacity(children.len());
-        for family in children.chunk_by(|left, right| left.0.0 == right.0.0) {
+        let iter_families = || children.chunk_by(|left, right| left.0.0 == right.0.0);
+        self.indices.extend(iter_families().map(|family| family[0].0.0));
+        let (mut stored_values, mut pairs) = (vec![EMPTY_HASH; self.indices.len()], Vec::with_capacity(children.len()));
+        read_stored_values(&self.indices, &mut stored_values);
+        for (family, stored_value) in iter_families().zip(&stored_values) {
             let ((index, is_right), position) = family[0];
             let hashes = &self.hashes[position as usize];
-            let sibling = xor_arrays(&hashes[0], &get_stored_value(index));
+            let sibling = xor_arrays(&hashes[0], stored_value);
             let siblings = family.get(1).map_or([sibling; N], |right| self.hashes[right.1 as usize]);
             if siblings[0] != sibling {
                 return None;
@@ -82,7 +89,6 @@ impl<const N: usize> PathHashes<N> {
             let [left, right] = if is_right { [&siblings, hashes] } else { [hashes, &siblings] };
             pairs.push(std::array::from_fn(|version| [left[version], right[version]]));
             visit_parent(index, &pairs[pairs.len() - 1]);
-            self.indices.push(index);
         }
         self.hashes.truncate(pairs.len());
         hash_pairs((self.id, level), self.hashes.as_flattened_mut(), |position| {

@@ -5,7 +5,7 @@ use std::sync::LazyLock;
 use blindlist_dpf::{Prg, get_key_size};
 use blindlist_runtime::{Random, SeededRandom};
 use blindlist_scan::{
-    Backend, Coding, Decoder, PatchExpander, Scanner, Slice, SliceSpec, encode_slice, encode_slice_patch,
+    Backend, Coding, Decoder, PatchExpander, PatchedSlice, Scanner, Slice, SliceSpec, encode_slice, encode_slice_patch,
     patch_encoded_slice,
 };
 use blindlist_table::{CellPatch, MAX_STRIPE_COUNT, NODE_SIZE, Stripe, compute_root};
@@ -84,11 +84,10 @@ pub fn run_cell_patch(input: &[u8]) -> bool {
     let concatenated = CellPatch::concatenate(TABLE.geometry(), &[input, &[]]).unwrap();
     assert!(*concatenated == *input, "two encodings decode to one value");
     let (mut expander, mut patch) = (PatchExpander::new(cells), Vec::new());
+    let partitions = STRIPE_SLICES.each_ref().map(|slice| PatchedSlice { slice, overlays: Vec::new() });
     for slice in &*STRIPE_SLICES {
         let (spec, stripe) = (slice.spec(), slice.spec().coding().stripe());
-        let actual = expander.expand_slice(&spec, &mut patch, |partition, level, index, offset, value| {
-            STRIPE_SLICES[partition].read_value(level, index, offset, value);
-        });
+        let actual = expander.expand_slice(&spec, &partitions, &mut patch);
         let (patched, mut rows) =
             (slice.with_patch(&patch).unwrap(), vec![0; spec.get_index_range(0).len() * stripe.row_size()]);
         patched.read_values(0, 0, &mut rows);

@@ -36,11 +36,7 @@ impl Difference {
     }
 
     pub fn list_overlays(&self, slice_index: usize) -> Vec<&Overlay> {
-        self.iter_overlays(slice_index).collect()
-    }
-
-    pub fn iter_overlays(&self, slice_index: usize) -> impl Iterator<Item = &Overlay> {
-        self.0.iter().map(move |step| &step.overlays[slice_index])
+        self.0.iter().map(|step| &step.overlays[slice_index]).collect()
     }
 
     pub fn is_large(&self) -> bool {

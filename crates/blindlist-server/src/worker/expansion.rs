@@ -8,7 +8,7 @@ use std::sync::Arc;
 use blindlist_scan::PatchExpander;
 use blindlist_table::CellPatch;
 
-use super::table::VersionSlices;
+use super::table::{SliceView, VersionSlices};
 use super::table_format::TableError;
 use super::throttle::Throttle;
 use crate::slice_object::SliceObject;
@@ -29,9 +29,8 @@ pub(super) fn expand_version(
         let stripe_indices = (slice_index - spec.partition()..).take(spec.coding().partition_count());
         let views = Vec::from_iter(stripe_indices.map(|index| parent.read_slice(index)));
         patches.resize(1, Vec::new());
-        let root = expander.expand_slice(spec, &mut patches[0], |partition, level, index, offset, value| {
-            views[partition].read_value(level, index, offset, value);
-        });
+        let partitions = Vec::from_iter(views.iter().map(SliceView::get_patched_slice));
+        let root = expander.expand_slice(spec, &partitions, &mut patches[0]);
         root.map(Some).ok_or(TableError::Mismatch { slice_index, number })
     })
 }

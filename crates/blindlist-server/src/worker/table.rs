@@ -8,7 +8,7 @@ use std::sync::{Arc, Mutex, MutexGuard, RwLock, RwLockReadGuard, Weak};
 
 use blindlist_dpf::Prg;
 use blindlist_protocol::{Manifest, VersionId};
-use blindlist_scan::{Overlay, Scanner, Slice, SliceSpec, encode_overlay_patch};
+use blindlist_scan::{Overlay, PatchedSlice, Scanner, Slice, SliceSpec, encode_overlay_patch};
 use blindlist_table::{Node, get_large_row_count};
 
 use super::difference::{Difference, Step};
@@ -64,24 +64,8 @@ pub(super) struct SliceView<'a> {
 }
 
 impl SliceView<'_> {
-    pub fn spec(&self) -> SliceSpec {
-        self.slice.spec()
-    }
-
-    /// As [`Slice::read_values`].
-    pub fn read_values(&self, level: u32, first_index: usize, values: &mut [u8]) {
-        self.slice.read_values(level, first_index, values);
-        for overlay in self.difference.list_overlays(self.slice_index) {
-            overlay.xor_values(level, first_index, values);
-        }
-    }
-
-    /// As [`Slice::read_value`].
-    pub fn read_value(&self, level: u32, index: usize, offset: usize, value: &mut [u8]) {
-        self.slice.read_value(level, index, offset, value);
-        for overlay in self.difference.iter_overlays(self.slice_index) {
-            overlay.xor_value(level, index, offset, value);
-        }
+    pub fn get_patched_slice(&self) -> PatchedSlice<'_> {
+        PatchedSlice { slice: &self.slice, overlays: self.difference.list_overlays(self.slice_index) }
     }
 }
 
@@ -204,13 +188,12 @@ impl VersionSlices {
                 throttle.wait_for_scan();
             }
             let parent = self.read_slice(slice_index);
-            let read_values = |level, first_index, values: &mut [u8]| {
-                parent.read_values(level, first_index, values);
-                overlay.xor_values(level, first_index, values);
-            };
+            let mut patched = parent.get_patched_slice();
+            patched.overlays.push(&overlay);
+            let read_values = |level, first_index, values: &mut [u8]| patched.read_values(level, first_index, values);
             format.verify_slice(slice_index, Some(&manifest), |root| match hashed_root {
                 Some(hashed_root) => hashed_root == *root,
-                None => verify_patches(parent.spec(), read_values, &patches, root),
+                None => verify_patches(spec, read_values, &patches, root),
             })?;
             Ok(overlay)
         };
