@@ -17,6 +17,8 @@ use crate::{Overlay, Slice};
 const BLOCK_KEY_MULTIPLE: usize = 2 * CHUNK_KEY_COUNT;
 /// The same with wide rows, where two levels of Strassen's algorithm cut the keys into four parts.
 const WIDE_BLOCK_KEY_MULTIPLE: usize = 4 * CHUNK_KEY_COUNT;
+/// With wide rows, the blocks of a slice may exceed their size by this many keys in all, which is faster than another pass.
+const MAX_EXCESS_KEY_COUNT: usize = 256;
 
 thread_local! {
     /// The kernels' working memory. Keeping it avoids page faults and cache misses at the start of every scan.
@@ -161,8 +163,13 @@ impl Scanner {
 
 /// Returns the size of the fewest blocks of about equal size that `kernel` accepts.
 fn choose_block_key_count(key_count: usize, kernel: &dyn Kernel, slice: &Slice) -> usize {
-    let block_count = key_count.div_ceil(kernel.get_max_block_key_count(slice.layout()));
-    let multiple = if slice.layout().is_wide() { WIDE_BLOCK_KEY_MULTIPLE } else { BLOCK_KEY_MULTIPLE };
+    let (multiple, excess_count) = if slice.layout().is_wide() {
+        (WIDE_BLOCK_KEY_MULTIPLE, MAX_EXCESS_KEY_COUNT)
+    } else {
+        (BLOCK_KEY_MULTIPLE, 0)
+    };
+    let block_count =
+        key_count.saturating_sub(excess_count).div_ceil(kernel.get_max_block_key_count(slice.layout())).max(1);
     key_count.div_ceil(block_count).next_multiple_of(multiple)
 }
 

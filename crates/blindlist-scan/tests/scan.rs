@@ -457,7 +457,7 @@ fn long_scans_match_the_reference() {
     for (data_shard_count, key_count) in [(3, 520), (13, 70)] {
         let spec = Coding::new(geometry, data_shard_count, 0, 1).unwrap().get_slice_spec(0);
         check_backends(1, spec, key_count, 1);
-        check_runs(1, spec, &[(key_count, vec![200])], 1);
+        check_runs(1, spec, &[(key_count, vec![200]), (3, vec![50])], 1);
     }
 }
 
@@ -473,6 +473,20 @@ fn large_runs_of_a_stripe_match_patched_slices() {
     let spec = coding.with_stripe(blindlist_table::Stripe::new(4, 2)).get_slice_spec(3);
     check_runs(2, spec, &[(1500, vec![]), (1900, vec![200]), (70, vec![200, 6]), (700, vec![])], 2);
     check_runs(3, spec, &[(1, vec![]), (600, vec![6])], 1);
+    // One thread has enough leaves for two levels of Strassen's algorithm.
+    check_runs(4, spec, &[(900, vec![6]), (600, vec![6]), (36, vec![6, 5000])], 1);
+}
+
+/// Covers vectors with many versions, with and without dense nodes, and every position of a half pair in a register tile.
+#[test]
+fn versions_that_share_vectors_match_patched_slices() {
+    let coding = Coding::new(Geometry::new(5 * RECORDS_PER_LEAF).unwrap(), 1, 0, 1).unwrap();
+    let spec = coding.with_stripe(blindlist_table::Stripe::new(4, 1)).get_slice_spec(1);
+    for key_count in [430, 560, 680, 810] {
+        let runs =
+            [(1, vec![]), (3, vec![2]), (key_count, vec![7, 200]), (1, vec![7, 2]), (9, vec![5000]), (2, vec![])];
+        check_runs(1, spec, &runs, 1);
+    }
 }
 
 #[test]

@@ -171,6 +171,7 @@ impl<'a, S: Simd> BlockScan<'a, S> {
                 self.tail_list.multiply_tails(simd, tails, vectors.clone(), expansions, &mut self.sums, &mut prefetch);
             }
             if let Some(strassen) = self.strassen.as_mut().filter(|_| plan.level_count == 1) {
+                self.selections[vectors.len() * stride..].fill(simd.zero());
                 strassen.add_pair(simd, pass, self.selections, leaves.len());
             }
         }

@@ -11,8 +11,8 @@ const MIN_STRASSEN_KEY_COUNT: usize = 512;
 const MIN_OUTER_KEY_COUNT: usize = 1280;
 /// With fewer leaves for a thread, clearing and combining the second level's sums costs more than the level saves.
 const MIN_OUTER_LEAF_COUNT: usize = 16;
-/// The second level's selection sums cost the same for any width, and with GFNI more than it saves on a stripe's 288 bytes.
-const MIN_OUTER_ROW_WIDTH: usize = 320;
+/// The second level's selection sums cost the same for any width, and with GFNI it saves only 2% on a stripe's 288 bytes.
+const MIN_OUTER_ROW_WIDTH: usize = 288;
 /// Stripes in a panel of wide rows without Strassen's algorithm. With few keys, prefetches need this distance.
 const WIDE_PANEL_STRIPE_COUNT: usize = 4;
 
@@ -23,6 +23,8 @@ pub(super) struct Plan {
     pub level_count: u32,
     /// Key vectors, padded to a multiple of [`Plan::part_count`].
     pub vector_count: usize,
+    /// Whether the plan has one level, and the second key vector of its last pair is padding.
+    pub has_half_pair: bool,
     /// Leaves that are multiplied together.
     pub tile_leaf_count: usize,
     /// Stripes that are prefetched and multiplied together.
@@ -54,6 +56,7 @@ impl Plan {
         Self {
             level_count,
             vector_count: vector_count.next_multiple_of(part_count),
+            has_half_pair: level_count == 1 && vector_count % 2 == 1,
             // Half a leaf in each part keeps a stripe's lookup tables in the L1 cache.
             tile_leaf_count: if S::HAS_LARGE_OPERANDS { part_count.div_ceil(2) } else { part_count },
             panel_stripe_count,

@@ -12,6 +12,8 @@
 //! The scan accumulates the last column as it stands, and removes `C22` from the other two once, at its end. A product
 //! then continues in the registers of the one before it, and each is added to memory once: 7 additions instead of 12.
 
+use std::ops::Range;
+
 use super::operand_sums::PRODUCT_COUNT;
 use super::table_operands::OperandWriter;
 use crate::kernel::x86::multiply::{Factors, HALF_WIDTH};
@@ -31,6 +33,9 @@ const IS_CHAINED: [bool; PRODUCT_COUNT] = [false, true, false, true, false, fals
 /// For each product, the element of [`PairSums`] to which its chain up to that product is added.
 const OUTPUTS: [usize; PRODUCT_COUNT] = [3, 0, 3, 1, 3, 3, 2];
 
+/// If `A21` and `A22` are zero, so are the products after this many.
+const HALF_PAIR_PRODUCT_COUNT: usize = 5;
+
 /// Returns `C11`, `C12`, `C21` or `C22` for a `quarter` from 0 to 3.
 #[inline(always)]
 pub(super) fn get_answers<S: Simd>(simd: S, sums: &PairSums<S>, quarter: usize) -> StripeSums<S> {
@@ -47,6 +52,8 @@ pub(super) struct Panel<'a, S: Simd> {
     /// `[product][group][column]`.
     pub table: &'a [Word],
     pub group_count: usize,
+    /// Whether the second key vector of the last pair is zero.
+    pub has_half_pair: bool,
     /// Alternates between consecutive panels.
     pub is_odd: bool,
     /// One element for each pair. Those of the next panel follow in memory.
@@ -85,7 +92,10 @@ impl<'a, S: Simd> Panel<'a, S> {
             // The selections exceed the L2 cache, so a panel starts with those that were written or used last.
             let mut remaining_count = pair_count;
             while remaining_count > 0 {
-                let tile_count = if let 2 | 4 = remaining_count { 2 } else { 3 };
+                // The tiles of two pairs are the first ones in memory.
+                let is_short =
+                    if self.is_odd { !remaining_count.is_multiple_of(3) } else { matches!(remaining_count, 2 | 4) };
+                let tile_count = if is_short { 2 } else { 3 };
                 let pair = if self.is_odd { pair_count - remaining_count } else { remaining_count - tile_count };
                 remaining_count -= tile_count;
                 let next_pair = match (remaining_count, self.is_odd) {
@@ -93,16 +103,23 @@ impl<'a, S: Simd> Panel<'a, S> {
                     (_, true) => pair + tile_count,
                     (_, false) => pair.saturating_sub(3),
                 };
-                match tile_count {
-                    2 => self.multiply_chains::<2>(simd, pair, next_pair, buffer),
-                    _ => self.multiply_chains::<3>(simd, pair, next_pair, buffer),
+                let short_start = match tile_count {
+                    2 => 0,
+                    _ if self.has_half_pair && pair + tile_count == pair_count => HALF_PAIR_PRODUCT_COUNT,
+                    _ => PRODUCT_COUNT,
+                };
+                if short_start > 0 {
+                    self.multiply_chains::<3>(simd, pair, next_pair, 0..short_start, buffer);
+                }
+                if short_start < PRODUCT_COUNT {
+                    self.multiply_chains::<2>(simd, pair, next_pair, short_start..PRODUCT_COUNT, buffer);
                 }
             }
         }
         self.next_operands.write_groups(simd, self.group_count);
     }
 
-    /// Computes all products for one register tile, and prefetches the sums from `next_pair` on. Two tiles write nearly
+    /// Computes `products` for one register tile, and prefetches the sums from `next_pair` on. Two tiles write nearly
     /// all of `next_operands`.
     #[inline(always)]
     fn multiply_chains<const VECTORS: usize>(
@@ -110,6 +127,7 @@ impl<'a, S: Simd> Panel<'a, S> {
         simd: S,
         first_pair: usize,
         next_pair: usize,
+        products: Range<usize>,
         buffer: &mut Vec<S::Operand>,
     ) {
         simd.run(
@@ -127,7 +145,7 @@ impl<'a, S: Simd> Panel<'a, S> {
                         && self.table.len() == PRODUCT_COUNT * LEAF_GROUP_COUNT * STRIPE_WIDTH
                 );
                 // One copy of the loop gives each load a constant stride, which the hardware prefetcher needs.
-                for product in 0..std::hint::black_box(PRODUCT_COUNT) {
+                for product in std::hint::black_box(products) {
                     self.lookahead.fetch_next();
                     if !IS_CHAINED[product] {
                         registers = [[simd.zero(); STRIPE_WIDTH]; VECTORS];
@@ -164,6 +182,7 @@ impl<'a, S: Simd> Panel<'a, S> {
             // The selections exceed the L2 cache, so a panel starts with those that the previous panel used last.
             let product = if self.is_odd { PRODUCT_COUNT - 1 - step } else { step };
             let operands = simd.prepare_operands(self.get_words(product), buffer);
+            let pair_count = pair_count - usize::from(self.has_half_pair && product >= HALF_PAIR_PRODUCT_COUNT);
             for pair in (0..pair_count).step_by(TILE_VECTOR_COUNT) {
                 prefetch.fetch_lines(LINE_COUNT);
                 self.lookahead.fetch_next();

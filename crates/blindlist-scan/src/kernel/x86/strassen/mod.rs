@@ -131,6 +131,7 @@ impl<'a, S: Simd> StrassenProduct<'a, S> {
                     selections: self.selections,
                     table: S::as_words(table),
                     group_count,
+                    has_half_pair: plan.has_half_pair,
                     is_odd: next_panel % 2 == 0,
                     sums,
                     next_operands,
