@@ -1,6 +1,5 @@
-# expected-failure: a whole file counts as an interrupted download (journal/bug-3433-edit-after-whole-second-time.md)
 # variant: --case=removal
-"""PUB7: after a file with a modification time in whole seconds, complete files are taken for interrupted downloads.
+"""PUB7: after a file with a modification time in whole seconds, complete files do not keep waiting as interrupted downloads.
 
 The first file has such a time, as after `scp -p`, `tar x` or a container build. The next are renamed into place whole.
 Each --case is one trigger:

@@ -1,5 +1,5 @@
-# expected-failure: a stray word counts as a heading (journal/bug-3435-stray-word-refuses-feed.md)
-"""PUB3: one or two stray words refuse a whole plain list as a report, so its new entries are not listed.
+# variant: --case=double_spaced
+"""PUB3: one or two stray words do not refuse a whole plain list as a report.
 
 Trigger: the next file of a watched list has 10 new hosts. Each --case adds malformed lines:
   word (default): the line `reference` amid 3,000 hosts, with no blank line around it.

@@ -13,6 +13,7 @@ use crate::entry::{Entry, Position};
 use crate::entry_buffer::{Counts, EntryBuffer, MAX_ERROR_TEXT_LINKS, RowHashes};
 use crate::entry_set::EntrySet;
 use crate::exceptions::{StatedException, select_exceptions};
+use crate::headings::{Heading, find_report_heading};
 use crate::indicators::{IndicatorVersion, count_superseded_listings, select_indicators};
 use crate::{
     Ending, Exception, FeedFormat, FileSummary, Import, ImportError, ImportMode, ImportOptions, RefusalReason,
@@ -30,9 +31,6 @@ const MIN_PLAIN_TEXT_ENTRIES: u64 = 2;
 
 /// Error text may be a sentence and links to the feed's own site, so a short list below a title needs this many sites.
 const MIN_TITLED_LIST_SITES: usize = 3;
-
-/// A list with more entries for each heading has a few stray words, and is no report.
-const MAX_REPORT_SECTION_ENTRIES: u64 = 100;
 
 /// The state of an import across its files.
 pub(crate) struct Collector<'a> {
@@ -98,6 +96,7 @@ impl<'a> Collector<'a> {
             ending: Ending::default(),
             row_count: 0,
             cancelled_count: 0,
+            cancelled_hashes: Vec::new(),
         };
         FileCollector {
             collector: self,
@@ -217,7 +216,7 @@ pub(crate) struct FileCollector<'a, 'b, Item> {
     /// Whether a plain list starts with an unreadable line.
     pub has_title: bool,
     /// See [`EntryBuffer::headings`].
-    headings: Vec<(u64, bool)>,
+    headings: Vec<Heading>,
 }
 
 impl<Item: Send + Sync + 'static> FileCollector<'_, '_, Item> {
@@ -270,6 +269,8 @@ impl<Item: Send + Sync + 'static> FileCollector<'_, '_, Item> {
                 skipped.reason = SkipReason::ConflictingRows;
             }
         }
+        self.summary.cancelled_hashes.extend(removed_counts.keys());
+        self.summary.cancelled_hashes.par_sort_unstable();
         removed_counts.values().sum()
     }
 
@@ -304,10 +305,7 @@ impl<Item: Send + Sync + 'static> FileCollector<'_, '_, Item> {
         if self.has_title && is_short && self.first_sites.len() < MIN_TITLED_LIST_SITES {
             return Err(RefusalReason::ErrorText { line, reason });
         }
-        let is_report = entry_count < MAX_REPORT_SECTION_ENTRIES * self.headings.len() as u64;
-        let heading =
-            self.headings.iter().find(|(_, is_known)| *is_known).or(self.headings.get(1).filter(|_| is_report));
-        heading.map_or(Ok(()), |&(line, _)| Err(RefusalReason::ReportText { line }))
+        find_report_heading(&self.headings, entry_count).map_or(Ok(()), |line| Err(RefusalReason::ReportText { line }))
     }
 
     fn parse_batch(&mut self) -> Result<(), RefusalReason> {
@@ -345,6 +343,8 @@ impl<Item: Send + Sync + 'static> FileCollector<'_, '_, Item> {
         if self.summary.entry_count <= MAX_ERROR_TEXT_LINKS as u64 {
             self.first_sites.extend(buffer.first_sites);
         }
+        buffer.headings.iter_mut().for_each(|heading| heading.entry_index += self.summary.entry_count);
+        self.headings.append(&mut buffer.headings);
         self.summary.entry_count += (buffer.entries.len() + buffer.withdrawn_entries.len()) as u64;
         self.collector.withdrawn_entries.append(&mut buffer.withdrawn_entries);
         if !buffer.last_row.hashes.is_empty() {
@@ -378,7 +378,6 @@ impl<Item: Send + Sync + 'static> FileCollector<'_, '_, Item> {
         self.first_unreadable = self.first_unreadable.or(buffer.first_unreadable);
 
         self.collector.warning_count += buffer.counts.warnings;
-        self.headings.append(&mut buffer.headings);
 
         let describe_row = |&(position, reason): &(Position, SkipReason)| SkippedEntry {
             file: self.summary.file.clone(),

@@ -9,6 +9,7 @@ use blindlist_url::CanonicalUrl;
 use crate::cancellations::{Ambiguity, Cancellations};
 use crate::entry::{Entry, Position};
 use crate::exceptions::StatedException;
+use crate::headings::Heading;
 use crate::location::{
     covers_public_suffix, get_site, has_private_address, is_local_host, parse_location, trim_padding,
 };
@@ -76,8 +77,8 @@ pub(crate) struct EntryBuffer {
     pub skipped: Vec<(Position, SkipReason)>,
     /// The first `max_skipped_samples` rows that name more than their entries cover.
     pub warnings: Vec<(Position, SkipReason)>,
-    /// The lines of a plain list that may be headings, with whether each is known to precede no threats.
-    pub headings: Vec<(u64, bool)>,
+    /// Their indices are those of `entries`.
+    pub headings: Vec<Heading>,
     pub first_unreadable: Option<(Position, SkipReason)>,
     pub counts: Counts,
     pub cancellations: Cancellations,

@@ -22,6 +22,7 @@ mod entry_set;
 mod error;
 mod exceptions;
 mod format;
+mod headings;
 mod indicators;
 mod input;
 mod list_line;

@@ -125,6 +125,9 @@ pub struct FileSummary {
     /// Number of entries that an exception or a withdrawn row of the file cancels.
     #[serde(skip)]
     pub cancelled_count: u64,
+    /// Their distinct hashes, in ascending order.
+    #[serde(skip)]
+    pub cancelled_hashes: Vec<[u8; 32]>,
 }
 
 /// An entry that was not imported. `Display` gives `file:line: reason`.

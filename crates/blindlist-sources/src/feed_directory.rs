@@ -12,6 +12,7 @@ use blindlist_runtime::lock;
 
 use crate::download::{DownloadSettings, Downloader, compute_url_digest};
 use crate::feed_files::{DirectoryListing, FeedFile, FileDigest, SETTINGS_FILE_NAME, is_feed_name};
+use crate::feed_history::list_cancelled_prefixes;
 use crate::feed_settings::{WatchedSettings, create_settings_error, parse_settings};
 use crate::feed_state::{FileIdentity, ImportStamp};
 use crate::file_access::FileAccess;
@@ -292,6 +293,7 @@ impl FeedDirectory {
             transfer: file.transfer,
             ending: summary.ending.clone(),
             cancelled_count: summary.cancelled_count,
+            cancelled_prefixes: list_cancelled_prefixes(&summary.cancelled_hashes),
             columns: summary.columns.as_ref().map(ToString::to_string),
             next_change_time: next_change_time.map(|time| time.as_secs() + 1),
             expired_hashes: std::mem::take(&mut import.expired_hashes),

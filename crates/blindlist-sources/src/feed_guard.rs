@@ -7,7 +7,8 @@ use blindlist_feed::Ending;
 
 use crate::Hash;
 use crate::feed_files::{FileDigest, Transfer};
-use crate::feed_state::{AppliedFile, DelayedChanges, FeedState, FileTime, ImportStamp};
+use crate::feed_history::HashPrefix;
+use crate::feed_state::{DelayedChanges, FeedState, FileTime, ImportStamp};
 use crate::guard::{FEW_ENTRIES, SHORT_LIST_ENTRIES, SizeChange, has_end_marker};
 
 /// A few unknown entries in place of over this many times as many are the links of an error response.
@@ -50,6 +51,7 @@ pub struct ParsedFile {
     pub(crate) transfer: Transfer,
     pub(crate) ending: Ending,
     pub(crate) cancelled_count: u64,
+    pub(crate) cancelled_prefixes: Option<Vec<HashPrefix>>,
     pub(crate) columns: Option<String>,
     /// When the validity of one of its entries starts or ends, in Unix seconds.
     pub(crate) next_change_time: Option<u64>,
@@ -74,6 +76,8 @@ pub(crate) struct FeedDifference {
     pub expired_hashes: Vec<Hash>,
     /// Whether the file has the last entry of the last complete one.
     pub has_last_entry: bool,
+    /// Whether the file may list an entry that the last applied one has cancelled.
+    pub may_list_cancelled_entry: bool,
     /// What an unterminated last line states and the feed does not.
     pub new_last_line_hashes: Vec<Hash>,
 }
@@ -126,6 +130,20 @@ impl ParsedFile {
         self.rules.is_complete || has_end_marker(&self.ending) || is_whole_feed
     }
 
+    /// Returns the fault that starts with `cause`, of a file that applies at `due_time`.
+    fn describe_delay(&self, cause: &str, due_time: u64, is_likely_cut: bool) -> String {
+        let window_setting = if !is_likely_cut && !self.rules.is_rolling_window {
+            ", or `rolling_window = true` if it holds only recent entries"
+        } else {
+            ""
+        };
+        format!(
+            "{cause}, so it applies fully at {} unless it changes; `feeds accept` applies it now; set \
+             `is_complete = true` for it in feeds.toml if it is always replaced atomically{window_setting}",
+            format_time(due_time)
+        )
+    }
+
     /// Returns the start of the fault of a file whose own end shows a cut.
     fn describe_truncation(&self) -> Option<String> {
         if self.is_declared_complete() {
@@ -148,6 +166,7 @@ impl FeedState {
         file.transfer == Transfer::Unconfirmed
             || (has_server_time(self.applied.modification_time)
                 && !has_server_time(file.stamp.modification_time)
+                && !self.history.has_local_times
                 && !file.rules.is_rolling_window)
     }
 
@@ -158,7 +177,10 @@ impl FeedState {
         let cause = if file.is_declared_complete() {
             None
         } else if self.may_be_interrupted(file) {
-            (may_lack_end || difference.lacks_exception || file.cancelled_count < self.applied.cancelled_count)
+            // A source that drops a withdrawal together with its entry lowers the count too.
+            let lacks_withdrawal = file.cancelled_count < self.applied.cancelled_count
+                && (difference.may_list_cancelled_entry || file.transfer == Transfer::Unconfirmed);
+            (may_lack_end || difference.lacks_exception || lacks_withdrawal)
                 .then(|| "incomplete: the file may be an interrupted download".to_owned())
         } else {
             // A window replaces or drops its oldest entries. A cut keeps some entries, and lowers the count.
@@ -284,7 +306,12 @@ impl FeedState {
         }
         let cause = self.describe_incompleteness(file, difference);
         let is_likely_cut = cause.is_some() && (file.describe_truncation().is_some() || self.may_be_interrupted(file));
+        let is_held_by_time = is_likely_cut
+            && file.describe_truncation().is_none()
+            && file.transfer != Transfer::Unconfirmed
+            && difference.missing_hashes.len() as u64 <= FEW_ENTRIES;
         let Some(cause) = cause.filter(|_| !is_due(&change_time)) else {
+            self.history.has_local_times |= is_held_by_time;
             if !is_likely_cut {
                 self.record_applied_time(file, !difference.missing_hashes.is_empty(), unix_seconds);
             }
@@ -305,24 +332,16 @@ impl FeedState {
         let start_times = self.delayed.start_times.values().chain(&self.delayed.cancellation_loss_time);
         let due_times = start_times.chain([&change_time]).map(|time| compute_due_time(*time));
         self.next_import_time = due_times.chain(self.next_import_time).min();
-        let window_setting = if !is_likely_cut && !file.rules.is_rolling_window {
-            ", or `rolling_window = true` if it holds only recent entries"
-        } else {
-            ""
-        };
-        self.hold = Some(format!(
-            "{cause}, so it applies fully at {} unless it changes; `feeds accept` applies it now; set \
-             `is_complete = true` for it in feeds.toml if it is always replaced atomically{window_setting}",
-            format_time(compute_due_time(change_time))
-        ));
+        self.hold = Some(file.describe_delay(&cause, compute_due_time(change_time), is_likely_cut));
         if self.delayed.cancellation_loss_time.is_some_and(|time| !is_due(&time)) {
             return Verdict::Ignore;
         }
         if self.delayed.cancellation_loss_time.take().is_some() {
-            self.applied.cancelled_count = file.cancelled_count;
+            self.record_cancellations(file);
         }
         let due_hashes = Vec::from_iter(self.delayed.start_times.extract_if(.., |_, time| is_due(time)));
         let due_count = due_hashes.len();
+        self.history.has_local_times |= is_held_by_time && due_count > 0;
         let verdict = self.add_lines(difference, due_hashes.into_iter().map(|(hash, _)| hash));
         self.hold.take_if(|_| due_count == change_count);
         if due_count > 0 || change_count == 0 {
@@ -359,6 +378,7 @@ impl FeedState {
         (self.applied.modification_time, self.applied.superseded_time) = (time, time);
         self.record_applied_file(file);
         self.history.clear_peaks();
+        self.history.has_local_times = false;
     }
 
     /// Ends every hold, and returns since when the feed's file has had the contents of `file`.
@@ -394,11 +414,17 @@ impl FeedState {
             applied.superseded_time = applied.modification_time;
         }
         applied.modification_time = time;
+        self.history.has_local_times = false;
+    }
+
+    fn record_cancellations(&mut self, file: &ParsedFile) {
+        self.applied.cancelled_count = file.cancelled_count;
+        self.history.cancelled_prefixes.clone_from(&file.cancelled_prefixes);
     }
 
     fn record_applied_file(&mut self, file: &ParsedFile) {
-        self.applied =
-            AppliedFile { last_entry: file.ending.last_entry, cancelled_count: file.cancelled_count, ..self.applied };
+        self.applied.last_entry = file.ending.last_entry;
+        self.record_cancellations(file);
         self.record_applied_count(file.entry_count);
         self.history.record_applied_file(file.file_digest);
     }

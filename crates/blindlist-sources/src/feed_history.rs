@@ -9,17 +9,28 @@ use std::time::Duration;
 use blindlist_table::Metadata;
 use serde::{Deserialize, Serialize};
 
-use crate::SourceError;
 use crate::feed_files::FileDigest;
 use crate::feed_state::FeedState;
 use crate::reserved_keys::{ReservedKey, create_reserved_key};
+use crate::{Hash, SourceError};
 
 /// Bounds the size of the replicated state, to 1 KiB for each feed.
 const MAX_APPLIED_DIGEST_COUNT: usize = 128;
+/// The same for the entries that a file cancels.
+const MAX_CANCELLED_PREFIX_COUNT: usize = 128;
 /// A feed's falls add up over this time.
 const PEAK_LIFETIME: Duration = Duration::from_hours(24);
 /// The least time between two peaks, which bounds their number.
 const PEAK_INTERVAL: Duration = Duration::from_hours(1);
+
+/// The first bytes of an entry's hash.
+pub(crate) type HashPrefix = [u8; 8];
+
+/// Returns the prefixes of the `hashes` that a file cancels, unless they are too many to store.
+pub(crate) fn list_cancelled_prefixes(hashes: &[Hash]) -> Option<Vec<HashPrefix>> {
+    (hashes.len() <= MAX_CANCELLED_PREFIX_COUNT)
+        .then(|| hashes.iter().filter_map(|hash| hash.first_chunk().copied()).collect())
+}
 
 /// What the last importer of a feed states about a file that a successor has inherited.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -52,6 +63,11 @@ pub(crate) struct FeedHistory {
     /// In the order of their times.
     peaks: Vec<Peak>,
     pub claims: BTreeMap<FileDigest, Claim>,
+    /// The entries that the feed's `cancelled_count` counts, if they are known.
+    pub cancelled_prefixes: Option<Vec<HashPrefix>>,
+    /// Whether a file has lasted that only the fraction of its time had made incomplete, since a file last gave the feed
+    /// its time. The feed's files then do not come with a server's time.
+    pub has_local_times: bool,
 }
 
 impl FeedHistory {
@@ -71,6 +87,11 @@ impl FeedHistory {
     /// Returns how many files have applied since the one with `file_digest`, if that has applied.
     pub fn count_later_files(&self, file_digest: FileDigest) -> Option<usize> {
         self.applied_digests.iter().rev().position(|digest| *digest == file_digest)
+    }
+
+    /// Returns whether a successor may claim the file with `file_digest`. A file that has applied equals an old copy.
+    pub fn is_claimable(&self, file_digest: FileDigest) -> bool {
+        self.file_digest.is_some_and(|last| last != file_digest) && self.count_later_files(file_digest).is_none()
     }
 
     pub fn has_open_claim(&self) -> bool {

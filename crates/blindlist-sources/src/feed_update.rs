@@ -8,12 +8,12 @@ use rayon::prelude::*;
 
 use crate::catalog::{Catalog, SourceId};
 use crate::contents::StatedEntry;
-use crate::entry::{Entry, Listing};
+use crate::entry::{Entry, Header, Listing};
 use crate::feed_files::FileDigest;
 use crate::feed_guard::{FeedDifference, Verdict};
-use crate::feed_history::Claim;
+use crate::feed_history::{Claim, HashPrefix};
 use crate::feed_state::{AppliedFile, FeedState, ImportStamp, PublishedSettings};
-use crate::guard::{SizeChange, list_unterminated_hashes};
+use crate::guard::{FEW_ENTRIES, SizeChange, list_unterminated_hashes};
 use crate::reserved_keys::is_reserved_key;
 use crate::rewrite::{Effect, Item, Scope};
 use crate::{Contents, Hash, ParsedFile, SizeOverrides, SourceError, Sources, Update};
@@ -101,6 +101,11 @@ impl FeedBatch {
         self.records.par_extend(contents.entries.into_par_iter().map(|entry| FeedRecord { entry, feed_index }));
         // A stable sort merges the two sorted runs in linear time.
         self.records.par_sort_by(|left, right| left.entry.hash.cmp(&right.entry.hash));
+    }
+
+    fn has_prefix(&self, feed_index: u32, prefix: &HashPrefix) -> bool {
+        let records = self.records[self.records.partition_point(|record| record.entry.hash[..] < prefix[..])..].iter();
+        records.take_while(|record| record.entry.hash.starts_with(prefix)).any(|record| record.feed_index == feed_index)
     }
 
     fn find_record(&self, feed_index: u32, hash: Hash) -> Option<&FeedRecord> {
@@ -220,6 +225,11 @@ impl Sources<'_> {
                         None => catalog.removed_feeds.entry(name.clone()).or_default(),
                     };
                     stamp.publisher_id = stamp.publisher_id.or(file.predecessor_id);
+                    if let Some(stored) = catalog.feeds.get_mut(name)
+                        && self.may_claim_file(batch, &candidate, &feed, file)?
+                    {
+                        stored.history.claims.entry(file.file_digest).or_insert(Claim::Open);
+                    }
                     continue;
                 }
             }
@@ -247,6 +257,40 @@ impl Sources<'_> {
             }
         }
         Ok((update, refusals))
+    }
+
+    /// Returns whether `file` is outdated only because it is inherited, and its entries show that it follows the last import.
+    ///
+    /// An old copy lacks the newest entries of `feed`, except for a few that have left and returned since.
+    fn may_claim_file(
+        &self,
+        batch: &FeedBatch,
+        Candidate { feed_index, difference, .. }: &Candidate,
+        feed: &FeedState,
+        file: &ParsedFile,
+    ) -> Result<bool, SourceError> {
+        let own_file = ParsedFile { predecessor_id: None, ..file.clone() };
+        if !feed.history.is_claimable(file.file_digest)
+            || feed.url_digest.is_some()
+            || feed.is_rolled_back
+            || difference.lacks_exception
+            || feed.find_outdated_cause(&own_file, difference, self.unix_seconds).is_some()
+        {
+            return Ok(false);
+        }
+        let values = (0..METADATA_SHARD_COUNT).into_par_iter().flat_map_iter(|index| self.metadata.iter_shard(index));
+        let read_time = |(hash, value): (&Hash, &[u8])| {
+            if !Entry::has_listing(value, &[feed.id])? || file.expired_hashes.binary_search(hash).is_ok() {
+                return Ok(None);
+            }
+            Ok(Some((batch.find_record(*feed_index, *hash).is_some(), Header::split_value(value)?.0.first_listed)))
+        };
+        let times = values.filter(|(key, _)| !is_reserved_key(key)).filter_map(|entry| read_time(entry).transpose());
+        let times = times.collect::<Result<Vec<_>, SourceError>>()?;
+        // An entry without a time may be the newest.
+        let missing_times = times.iter().filter(|(is_shared, _)| !is_shared).map(|(_, time)| time.unwrap_or(u64::MAX));
+        let count_newer_entries = |newest| times.iter().filter(|(_, time)| *time > Some(newest)).count() as u64;
+        Ok(missing_times.max().is_none_or(|newest| count_newer_entries(newest) > FEW_ENTRIES))
     }
 
     /// Returns how many entries of the feed `feed_id` its file has, and those that it lacks.
@@ -301,6 +345,8 @@ impl Sources<'_> {
             missing_hashes,
             expired_hashes,
             has_last_entry: feed.applied.last_entry.is_some_and(|hash| batch.find_record(feed_index, hash).is_some()),
+            may_list_cancelled_entry: (feed.history.cancelled_prefixes.as_ref())
+                .is_none_or(|prefixes| prefixes.iter().any(|prefix| batch.has_prefix(feed_index, prefix))),
             new_last_line_hashes: list_unterminated_hashes(&file.ending)
                 .iter()
                 .copied()

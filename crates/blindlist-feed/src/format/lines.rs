@@ -9,6 +9,7 @@ use super::{adblock, is_comment, json, plain_text};
 use crate::collector::Collector;
 use crate::entry::Position;
 use crate::entry_buffer::EntryBuffer;
+use crate::headings::Spacing;
 use crate::input::{count_newlines, read_up_to};
 use crate::location::{contains_any, has_prefix, is_ip_address, trim_padding};
 use crate::{FeedFormat, MAX_LINE_BYTES, RefusalReason, SkipReason};
@@ -27,6 +28,7 @@ struct Block {
     first_line: u64,
     /// The state before the first line.
     preprocessor: Preprocessor,
+    spacing: Spacing,
     bytes: Vec<u8>,
 }
 
@@ -51,7 +53,7 @@ pub(super) fn parse_lines(
     collector.has_title = matches!(syntax, LineSyntax::PlainText { has_title: true });
     let mut text = BufReader::new(text);
     let mut first_line = 1;
-    let mut preprocessor = Preprocessor::default();
+    let (mut preprocessor, mut spacing) = (Preprocessor::default(), Spacing::FILE_START);
     loop {
         let mut bytes = read_up_to(&mut text, BLOCK_BYTES)?;
         if bytes.is_empty() {
@@ -68,7 +70,8 @@ pub(super) fn parse_lines(
         if byte_count - last_line_start > MAX_LINE_BYTES || byte_count == BLOCK_BYTES + MAX_LINE_BYTES {
             return Err(RefusalReason::LineTooLong { line: last_line });
         }
-        let block = Block { first_line, preprocessor, bytes };
+        let block = Block { first_line, preprocessor, spacing, bytes };
+        spacing = spacing.pass_block(&block.bytes);
         if block.bytes.contains(&b'!') && block.bytes.contains(&b'#') {
             block.bytes.split(|&byte| byte == b'\n').for_each(|line| preprocessor.process_line(line));
         }
@@ -78,7 +81,7 @@ pub(super) fn parse_lines(
 }
 
 fn parse_block(block: &Block, syntax: LineSyntax, parser: &ObjectParser, buffer: &mut EntryBuffer) {
-    let (mut preprocessor, mut follows_blank_line) = (block.preprocessor, block.first_line == 1);
+    let (mut preprocessor, mut spacing) = (block.preprocessor, block.spacing);
     for (line, bytes) in (block.first_line..).zip(block.bytes.split_inclusive(|&byte| byte == b'\n')) {
         buffer.position = Position::at_line(line);
         preprocessor.process_line(bytes);
@@ -91,9 +94,9 @@ fn parse_block(block: &Block, syntax: LineSyntax, parser: &ObjectParser, buffer:
             buffer.refuse_import(RefusalReason::Truncated { line });
         }
         if result.is_err_and(SkipReason::is_unreadable) && matches!(syntax, LineSyntax::PlainText { .. }) {
-            plain_text::record_heading(trim_padding(&String::from_utf8_lossy(bytes)), follows_blank_line, buffer);
+            plain_text::record_heading(trim_padding(&String::from_utf8_lossy(bytes)), spacing, buffer);
         }
-        follows_blank_line = bytes.trim_ascii_start().is_empty();
+        spacing = spacing.pass_line(bytes);
         buffer.record_result(result);
     }
 }

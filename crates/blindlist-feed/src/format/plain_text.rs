@@ -3,6 +3,7 @@
 use super::table::{Role, Verdict, is_withdrawal, parse_threat_type};
 use super::{adblock, is_comment};
 use crate::entry_buffer::{EntryBuffer, Fields};
+use crate::headings::{Heading, Spacing};
 use crate::location::{
     contains_any, has_private_address, is_ip_address, is_local_host, list_url_columns, parse_location, parse_url,
     remove_quotes, trim_padding,
@@ -99,16 +100,22 @@ pub(super) fn parse_line(line: &str, buffer: &mut EntryBuffer) -> Result<(), Ski
 }
 
 /// Records the unreadable `line` if it may start a section that has no threats, unless the settings state the format.
-pub(super) fn record_heading(line: &str, follows_blank_line: bool, buffer: &mut EntryBuffer) {
+pub(super) fn record_heading(line: &str, spacing: Spacing, buffer: &mut EntryBuffer) {
+    let Spacing { follows_blank_line, previous_follows_blank_line } = spacing;
     let text = line.trim_matches(|character: char| !character.is_alphanumeric());
-    let is_known = REFERENCE_HEADINGS.iter().any(|heading| heading.eq_ignore_ascii_case(text))
-        || (follows_blank_line && is_withdrawal(text.trim_end_matches(['s', 'S'])));
+    let is_withdrawal = follows_blank_line && is_withdrawal(text.trim_end_matches(['s', 'S']));
+    let is_known = is_withdrawal || REFERENCE_HEADINGS.iter().any(|heading| heading.eq_ignore_ascii_case(text));
     let is_heading = follows_blank_line
         && text.starts_with(char::is_alphabetic)
         && !contains_any(text, b"./")
         && Verdict::from_value(text) != Some(Verdict::Threat);
     if (is_known || is_heading) && buffer.options.settings.format.is_none() {
-        buffer.headings.push((buffer.position.line, is_known));
+        // A list of harmless sites may have any length.
+        let is_set_off = is_withdrawal
+            || !line.bytes().all(|byte| byte.is_ascii_lowercase())
+            || (follows_blank_line && !previous_follows_blank_line);
+        let entry_index = buffer.entries.len() as u64;
+        buffer.headings.push(Heading { line: buffer.position.line, entry_index, is_known, is_set_off });
     }
 }
 

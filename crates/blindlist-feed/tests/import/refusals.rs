@@ -221,6 +221,7 @@ fn extreme_compression_is_refused_after_a_few_megabytes() {
 #[test]
 fn report_with_sections_is_refused_unless_they_name_threats_or_the_format_is_stated() {
     let hosts = "a.test\nb.test\nc.test\nd.test\n";
+    let many_hosts = hosts.repeat(30);
     for (text, expected) in [
         (format!("CAMPAIGN NOTES\n\nDOWNLOADS\n{hosts}\nANALYSIS\nhttps://sandbox.example/1\n"), Some(3)),
         (format!("{hosts}References:\nhttps://sandbox.example/1\n"), Some(5)),
@@ -228,6 +229,16 @@ fn report_with_sections_is_refused_unless_they_name_threats_or_the_format_is_sta
         (format!("Sample list\n\n{hosts}"), None),
         (format!("Phishing\n{hosts}\nMalware\ne.test\n"), None),
         (format!("{}\nnull\n\nerror\n", hosts.repeat(50)), None),
+        (format!("{hosts}reference\n{many_hosts}"), None),
+        (format!("{hosts}\nreference\n{many_hosts}"), Some(6)),
+        (format!("{hosts}Reference\n{many_hosts}"), Some(5)),
+        (format!("{many_hosts}references\nhttps://sandbox.example/1\n"), Some(121)),
+        (format!("{hosts}null\nundefined\n{many_hosts}").replace('\n', "\r\r\n"), None),
+        (format!("{hosts}NOTES\nANALYSIS\n{many_hosts}").replace('\n', "\n\n"), Some(11)),
+        (format!("{hosts}benign\n{many_hosts}").replace('\n', "\n\n"), Some(9)),
+        (format!("notes\n{hosts}analysis\nhttps://sandbox.example/1\n").replace('\n', "\n\n"), Some(11)),
+        // The blank line ends a block of the parser.
+        (format!("{}\nbenign\nshop.example\n", "aaaaaaaaaa.test\n".repeat(4096)), Some(4098)),
     ] {
         let line = import_with_settings(&text, "").err().map(|error| match error.reason {
             RefusalReason::ReportText { line } => line,

@@ -8,8 +8,8 @@
 //! A leader relieves it by importing the same entries, or a file of its own term.
 //!
 //! If the importer's host is lost, nobody takes over. So a successor whose host has had the last imported bytes, and now
-//! has new ones, saves a *claim* for those. The importer takes over to answer it. Without an answer the successor imports
-//! its file after `claim_timeout`.
+//! has new ones, saves a *claim* for those. So does one whose file has the feed's newest entries, when it refuses that
+//! file. The importer takes over to answer it. Without an answer the successor imports its file after `claim_timeout`.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -95,13 +95,13 @@ impl FeedWatcher {
             return Some(predecessor_id);
         };
         let (history, seen_digests) = (&feed.history, self.directory.list_seen_digests(name));
-        let last_digest = history.file_digest.filter(|digest| seen_digests.contains(digest));
-        let file_digest = last_digest.and_then(|_| self.directory.read_digest(name, file).ok());
-        let is_new = |digest: &_| Some(*digest) != last_digest && history.count_later_files(*digest).is_none();
-        let Some(file_digest) = file_digest.filter(is_new) else { return Some(predecessor_id) };
+        let file_digest = self.directory.read_digest(name, file).ok().filter(|digest| history.is_claimable(*digest));
+        let Some(file_digest) = file_digest else { return Some(predecessor_id) };
         let has_succeeded = match history.claims.get(&file_digest) {
             None => {
-                batch.claims.push((name.to_owned(), file_digest, Claim::Open));
+                if history.file_digest.is_some_and(|digest| seen_digests.contains(&digest)) {
+                    batch.claims.push((name.to_owned(), file_digest, Claim::Open));
+                }
                 false
             }
             Some(Claim::Open) => {

@@ -412,6 +412,59 @@ fn download_that_lacks_the_time_of_its_server_and_the_end_of_the_feed_removes_no
     }
 }
 
+/// Writes `contents` with a time on `day` that has a fraction, polls, and returns the name of the feed's fault.
+fn write_local_file(publisher: &Publisher, contents: &str, day: u64) -> String {
+    publisher.write_file("feed", contents);
+    let time = UNIX_EPOCH + Duration::from_hours(24 * day) + Duration::from_millis(1);
+    fs::File::open(publisher.get_directory().join("feed")).unwrap().set_modified(time).unwrap();
+    publisher.watcher.poll_directory();
+    publisher.get_fault("feed").split(':').next().unwrap().to_owned()
+}
+
+#[test]
+fn whole_seconds_are_expected_until_an_edit_without_them_has_lasted_and_again_after_the_next_such_file() {
+    let whole = format_hosts("a", 0..100);
+    for (lasting, expected) in [
+        (format_hosts("a", 0..99), "ok"),
+        (format_hosts("a", 0..99) + "a-9", "incomplete"),
+        (format_hosts("a", 0..90), "incomplete"),
+    ] {
+        let publisher = Publisher::new();
+        write_dated_file(&publisher, "feed", &whole, 10);
+        assert_ne!(write_local_file(&publisher, &lasting, 20), "ok");
+        publisher.advance_clock(Duration::from_hours(2));
+        let count = publisher.list_records().len();
+        assert_eq!(write_local_file(&publisher, &format_hosts("a", 0..count - 1), 21), expected, "count={count}");
+        write_dated_file(&publisher, "feed", &whole, 30);
+        assert_eq!(write_local_file(&publisher, &format_hosts("a", 0..98), 31), "incomplete");
+        publisher.expect_list(&whole);
+    }
+}
+
+#[test]
+fn file_that_drops_a_withdrawal_together_with_its_entry_is_no_interrupted_download() {
+    let format_file = |start: &str, end: &str| {
+        let rows = String::from_iter(format_hosts("a", 0..50).lines().map(|host| format!("{host},phishing\n")));
+        format!("url,status\n{start}{rows}{end}")
+    };
+    for (start, expected) in
+        [("new.example,phishing\n", "ok"), ("new.example,phishing\nshop.example,phishing\n", "incomplete")]
+    {
+        let publisher = Publisher::new();
+        write_dated_file(
+            &publisher,
+            "feed",
+            &format_file("shop.example,phishing\n", "shop.example,false positive\n"),
+            10,
+        );
+        assert_eq!(write_local_file(&publisher, &format_file(start, ""), 20), expected);
+        assert_eq!(
+            [publisher.is_listed("new.example/"), publisher.is_listed("shop.example/")],
+            [expected == "ok", false]
+        );
+    }
+}
+
 /// Bug 3062: these bytes and times also result from the withdrawal of the last entries, which must apply at once.
 #[test]
 #[should_panic(expected = "0 extra and 3 missing records")]
@@ -433,14 +486,25 @@ fn known_issue_3063_copy_of_the_previous_file_with_a_new_time_removes_nothing() 
     publisher.expect_list(format_hosts("a", 0..200));
 }
 
-/// Bug 3061: a host that has been restored from a backup has the same state.
 #[test]
-#[should_panic(expected = "0 extra and 10 missing records")]
-fn known_issue_3061_successor_that_has_never_read_the_last_imported_file_imports_the_next() {
+fn successor_that_has_never_read_the_last_imported_file_imports_the_next() {
     let mut publisher = Publisher::new();
     publisher.update_feed("feed", format_hosts("a", 0..100));
     publisher.write_file("feed", format_hosts("a", 0..110));
     publisher.fail_over();
     (0..3).for_each(|_| publisher.advance_clock(Duration::from_hours(2)));
     publisher.expect_list(format_hosts("a", 0..110));
+}
+
+/// Bug 3061: a host that has been restored from a backup of the first file has the same state.
+#[test]
+#[should_panic(expected = "10 extra and 0 missing records")]
+fn known_issue_3061_successor_imports_a_return_to_the_previous_file() {
+    let mut publisher = Publisher::new();
+    publisher.update_feed("feed", format_hosts("a", 10..110));
+    publisher.update_feed("feed", format_hosts("a", 0..110));
+    publisher.write_file("feed", format_hosts("a", 10..110));
+    publisher.fail_over();
+    (0..3).for_each(|_| publisher.advance_clock(Duration::from_hours(2)));
+    publisher.expect_list(format_hosts("a", 10..110));
 }

@@ -373,6 +373,8 @@ proptest! {
     #[test]
     fn list_equals_the_model_after_every_file_failover_and_command(operations in vec(generate_operation(), 1..60)) {
         let (mut publisher, mut model, mut history) = (Publisher::with_capacity(100), Model { standby: 1, ..Model::default() }, Vec::new());
+        // `succession_model` has the imports after the silence of an importer.
+        publisher.timing.claim_timeout = Duration::MAX;
         publisher.watcher.poll_directory();
         model.poll_files();
         for operation in operations {

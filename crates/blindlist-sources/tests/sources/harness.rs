@@ -131,6 +131,8 @@ pub struct Publisher {
     pub writer: Arc<MemoryWriter>,
     pub editor: ListEditor,
     pub watcher: FeedWatcher,
+    /// That of the later watchers.
+    pub timing: FileTiming,
     publisher_id: u64,
     standby_id: u64,
     directory: TempDir,
@@ -140,10 +142,20 @@ pub struct Publisher {
 }
 
 pub fn create_watcher(path: &Path, data_directory: &Path, publisher_id: u64, editor: &ListEditor) -> FeedWatcher {
+    create_timed_watcher(path, data_directory, publisher_id, editor, FileTiming::UNTIMED)
+}
+
+fn create_timed_watcher(
+    path: &Path,
+    data_directory: &Path,
+    publisher_id: u64,
+    editor: &ListEditor,
+    timing: FileTiming,
+) -> FeedWatcher {
     let data_directory = data_directory.join(publisher_id.to_string());
     let options = ImportOptions::new(ImportMode::Replace, 1);
     FeedWatcher::new(
-        FeedDirectory::new(Some(path.into()), options, &data_directory, publisher_id, FileTiming::UNTIMED),
+        FeedDirectory::new(Some(path.into()), options, &data_directory, publisher_id, timing),
         editor.clone(),
     )
 }
@@ -167,7 +179,17 @@ impl Publisher {
         std::thread::spawn(write_versions);
         let [directory, data_directory, link_directory] = [(); 3].map(|()| tempfile::tempdir().unwrap());
         let watcher = create_watcher(directory.path(), data_directory.path(), 0, &editor);
-        Self { writer, editor, watcher, publisher_id: 0, standby_id: 1, directory, data_directory, link_directory }
+        Self {
+            writer,
+            editor,
+            watcher,
+            timing: FileTiming::UNTIMED,
+            publisher_id: 0,
+            standby_id: 1,
+            directory,
+            data_directory,
+            link_directory,
+        }
     }
 
     /// Starts from a first list with `contents`.
@@ -203,8 +225,13 @@ impl Publisher {
     /// Replaces the watcher by one that has only the saved version and its data directory.
     pub fn restart_watcher(&mut self) {
         *self.writer.2.lock().unwrap() = Some(advance_file_clock());
-        self.watcher =
-            create_watcher(self.get_directory(), self.data_directory.path(), self.publisher_id, &self.editor);
+        self.watcher = create_timed_watcher(
+            self.get_directory(),
+            self.data_directory.path(),
+            self.publisher_id,
+            &self.editor,
+            self.timing,
+        );
     }
 
     /// Replaces the watcher by that of a new publisher, which has the same files, and polls.

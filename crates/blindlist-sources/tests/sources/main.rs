@@ -16,6 +16,7 @@ mod publications;
 mod releases;
 mod rollback;
 mod search;
+mod succession_model;
 mod takeover_model;
 mod upgrades;
 mod watched_feeds;
