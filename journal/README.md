@@ -282,7 +282,8 @@ A bug file is listed under the decision that it concerns, or under the one that 
     [3065](bug-3065-importers-starve-feed.md), [3070](bug-3070-defanged-dots.md), [3071](bug-3071-stix-hostname.md),
     [3072](bug-3072-stix-revocation-in-later-file.md), [3073](bug-3073-misp-domain-without-url.md), [3074](bug-3074-host-path-and-address.md),
     [3075](bug-3075-report-lists-references.md), [3076](bug-3076-adblock-rule-wider-than-entry.md), [3432](bug-3432-taxii-page-ignores-revocation.md),
-    [3433](bug-3433-edit-after-whole-second-time.md), [3434](bug-3434-backslash-lists-other-host.md), [3435](bug-3435-stray-word-refuses-feed.md)
+    [3433](bug-3433-edit-after-whole-second-time.md), [3434](bug-3434-backslash-lists-other-host.md), [3435](bug-3435-stray-word-refuses-feed.md),
+    [3550](bug-3550-backslash-after-scheme-lists-other-host.md), [3551](bug-3551-partial-file-ends-other-indicator.md)
 
 ## Keys and operations
 

@@ -6,7 +6,7 @@
 
 **Cause.** Such a page removes only the entries whose end it states, and only an expiry counted as that.
 
-**Fix.** A revocation counts too. No cut can cause either.
+**Fix.** A revocation counts too. No cut can cause either, although it can hide another indicator of the entry: [bug 3551](bug-3551-partial-file-ends-other-indicator.md).
 
 **Test.** The scenario `taxii_page_ignores_revocation`.
 

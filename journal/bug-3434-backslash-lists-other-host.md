@@ -6,7 +6,7 @@
 
 **Cause.** Reading `\.` as a defanged dot made the real host a user name.
 
-**Fix.** A backslash is no defanging if an `@` follows it before the next slash.
+**Fix.** A backslash is no defanging if an `@` follows it before the next slash. [Bug 3550](bug-3550-backslash-after-scheme-lists-other-host.md) has replaced that rule.
 
 **Test.** `backslash_before_an_at_sign_ends_the_host`.
 

@@ -26,7 +26,7 @@ def create_indicator(name: str, host: str, day: int, is_revoked: bool = False) -
 def test_scenario() -> tuple[bool, str]:
     cluster, hosts = FeedCluster(), {"a": "revoked", "b": "feed", "c": "twice", "d": "twice", "e": "typo", "f": "kept"}
     cluster.start_cluster()
-    cluster.import_feed("feed.txt", ["feed.example"])
+    cluster.import_feed("feed.txt", [create_indicator("b", "feed", 1)])
     cluster.publish_lines([create_indicator(name, host, 1) for name, host in hosts.items()], "--update")
     if get_option("case", "restart") == "release":
         cluster.publish_lines(["op,url", "delete,kept.example"], "--update", "--expires-in", "10s")
@@ -36,6 +36,8 @@ def test_scenario() -> tuple[bool, str]:
         cluster.wait_until_ready()
         require(os.environ["BLINDLIST_OLD_BIN"] in os.readlink(f"/proc/{cluster.pids['publisher-0']}/exe"), "no release")
         wait_or_fail(lambda: len(cluster.export_records()) == 5, 60, "the release has other entries")
+        for host in ("feed.example", "twice.example"):
+            require(host in cluster.log_command("search", host).stdout, f"the release does not find {host}")
         cluster.kill_nodes("publisher-0")
     else:
         cluster.stop_publisher()

@@ -175,11 +175,15 @@ pub fn parse_location(text: &str) -> Result<Location, SkipReason> {
     if !has_defanged_scheme && !contains_any(text, b"[]({\\") {
         return result;
     }
+    let [mut text, with_backslashes] = [false, true].map(|keeps_backslashes| {
+        let spellings = DEFANGED_SPELLINGS.iter().filter(|(from, _)| !(keeps_backslashes && from.starts_with('\\')));
+        spellings.fold(text.to_owned(), |text, (from, to)| text.replace(from, to))
+    });
     // Without its backslash, the host of `a.test\.@b.test` would be a user name, and its path would choose the host.
-    let has_host_in_path =
-        text.split_once('\\').and_then(|(_, path)| path.split('/').next()).is_some_and(|segment| segment.contains('@'));
-    let spellings = DEFANGED_SPELLINGS.iter().filter(|(from, _)| !(has_host_in_path && from.starts_with('\\')));
-    let mut text = spellings.fold(text.to_owned(), |text, (from, to)| text.replace(from, to));
+    let count_at_signs = |text: &str| split_authority(remove_scheme(text)).0.matches('@').count();
+    if count_at_signs(&text) > count_at_signs(&with_backslashes) {
+        text = with_backslashes;
+    }
     if has_defanged_scheme && has_scheme(&text) {
         text.replace_range(.."http".len(), "http");
     }
@@ -200,20 +204,29 @@ pub fn parse_location(text: &str) -> Result<Location, SkipReason> {
     })
 }
 
+/// Also removes the slashes before the authority.
+fn remove_scheme(text: &str) -> &str {
+    let text = text.strip_prefix("*://").unwrap_or(text);
+    match text.split_once(':').filter(|_| has_scheme(text)) {
+        Some((_, remainder)) => remainder.trim_start_matches(['/', '\\']),
+        None => text.strip_prefix("//").unwrap_or(text),
+    }
+}
+
+/// Splits `text`, which has no scheme, where a browser ends its authority.
+fn split_authority(text: &str) -> (&str, &str) {
+    text.split_at(text.bytes().position(|byte| matches!(byte, b'/' | b'\\' | b'?' | b'#')).unwrap_or(text.len()))
+}
+
 fn parse_literal_location(text: &str) -> Result<Location, SkipReason> {
     let text = text.strip_prefix("*://").unwrap_or(text);
     let has_path_wildcard = text.ends_with("/*") && !text.contains(['?', '#']);
     let text = &text[..text.len() - usize::from(has_path_wildcard)];
-    let has_scheme = has_scheme(text);
-    let remainder = match text.split_once(':').filter(|_| has_scheme) {
-        Some((_, remainder)) => remainder.trim_start_matches(['/', '\\']),
-        None => text.strip_prefix("//").unwrap_or(text),
-    };
+    let (has_scheme, remainder) = (has_scheme(text), remove_scheme(text));
     if let Some(name) = remainder.strip_prefix("*.").filter(|name| !name.contains('*')) {
         return Ok(Location { has_host_wildcard: true, has_path_wildcard, ..parse_literal_location(name)? });
     }
-    let authority_length = remainder.bytes().position(|byte| matches!(byte, b'/' | b'\\' | b'?' | b'#'));
-    let (authority, path) = remainder.split_at(authority_length.unwrap_or(remainder.len()));
+    let (authority, path) = split_authority(remainder);
     if !has_scheme
         && path.strip_prefix('/').is_some_and(|length| length.parse::<u8>().is_ok() && is_ip_address(authority))
     {

@@ -9,6 +9,7 @@ use serde::de::Error;
 use serde::{Deserialize, Deserializer, Serialize};
 
 use crate::catalog::{Catalog, SourceId};
+use crate::feed_indicators::IndicatorTags;
 use crate::indicators::Indicators;
 use crate::reserved_keys::is_reserved_key;
 use crate::statements::{BaseStatement, Decision, Expiry, Origin, Statements};
@@ -205,12 +206,14 @@ impl<'a> Header<'a> {
 /// The state of one hash.
 ///
 /// Its metadata value has any [`Header`], the listings and the [`Override`], then the IDs of the feeds whose detail is
-/// that of the record, then the [`Statements`], `is_delete_retained`, [`Expiry::permanent`] and the [`Indicators`].
-/// Trailing parts are omitted if they follow from the table, so the usual entry without a feed has only its header.
+/// that of the record with the [`IndicatorTags`], then the [`Statements`], `is_delete_retained`, [`Expiry::permanent`] and
+/// the [`Indicators`]. Trailing parts are omitted if they follow from the table, so the usual entry without a feed has only
+/// its header.
 #[derive(Default)]
 pub(crate) struct Entry<'a> {
     pub header: Header<'a>,
     pub listings: Vec<Listing<'a>>,
+    pub indicator_tags: IndicatorTags,
     pub statements: Statements,
 }
 
@@ -239,7 +242,8 @@ impl<'a> Entry<'a> {
     ) -> Result<Self, SourceError> {
         let (header, mut value) = Header::split_value(value)?;
         let (mut listings, kind): (Vec<Listing<'_>>, Option<Override>) = take_part(&mut value)?.unwrap_or_default();
-        let feed_ids: Vec<u32> = take_part(&mut value)?.unwrap_or_default();
+        let mut feed_ids: Vec<u32> = take_part(&mut value)?.unwrap_or_default();
+        let indicator_tags = IndicatorTags::take_from(&mut feed_ids);
         let record = (listings.is_empty() || kind.is_some() || !feed_ids.is_empty()).then(get_record).flatten();
         if let Some(record) = &record {
             for listing in listings.iter_mut().filter(|listing| feed_ids.contains(&listing.feed_id)) {
@@ -258,7 +262,7 @@ impl<'a> Entry<'a> {
         statements.expiry = header.expiry_time.map(|time| Expiry { time, permanent });
         let permanent_value = statements.get_permanent().get_base_value();
         statements.indicators = permanent_value.and_then(|value| Indicators::from_parts(indicator_parts, value));
-        Ok(Self { header, listings, statements })
+        Ok(Self { header, listings, indicator_tags, statements })
     }
 
     /// Returns the value for a table in which the entry has `record`.
@@ -298,7 +302,7 @@ impl<'a> Entry<'a> {
     }
 
     fn encode_state(self, default_origin: Origin, record: Option<&Record>, permanent_parts: Vec<u8>) -> Vec<u8> {
-        let Self { mut listings, mut statements, .. } = self;
+        let Self { mut listings, indicator_tags, mut statements, .. } = self;
         statements.is_delete_retained &= statements.has_delete();
         let default_origin = listings.is_empty().then_some(default_origin);
         if listings.is_empty()
@@ -313,6 +317,8 @@ impl<'a> Entry<'a> {
             listing.detail = Cow::default();
             feed_ids.push(listing.feed_id);
         }
+        feed_ids
+            .extend(indicator_tags.iter_numbers(|feed_id| listings.iter().any(|listing| listing.feed_id == feed_id)));
         let kind = statements.get_override();
         let value = if statements.is_delete_retained || !permanent_parts.is_empty() {
             let value = postcard::to_stdvec(&(listings, kind, feed_ids, &statements, statements.is_delete_retained));

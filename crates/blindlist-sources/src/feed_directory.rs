@@ -20,7 +20,7 @@ use crate::format_1_record::Format1Record;
 use crate::{Contents, ParsedFile};
 
 /// Raising it makes publishers parse every file again, after a change to what an import yields.
-const IMPORT_REVISION: u32 = 6;
+const IMPORT_REVISION: u32 = 7;
 /// In the publisher's data directory.
 const DOWNLOAD_DIRECTORY_NAME: &str = "downloads";
 const MAX_SEEN_FILE_COUNT: usize = 16;
@@ -300,8 +300,6 @@ impl FeedDirectory {
             url_digest: settings.download.as_ref().map(|download| download.url.clone()),
             ..ParsedFile::default()
         };
-        // The file itself has every version of its indicators.
-        import.indicators = Vec::new();
         Ok((parsed, import.into()))
     }
 }

@@ -23,7 +23,7 @@ const MAX_DELAYED_COUNT: usize = 16_384;
 /// The last second that RFC 3339 can express.
 const MAX_UNIX_SECONDS: u64 = 253_402_300_799;
 const PARTIAL_PAGE_FAULT: &str = "truncated: the file is a TAXII page that states that more follow, so it removes \
-    nothing; raise the `limit` of the request, or deliver all objects in one file";
+    only what has ended; raise the `limit` of the request, or deliver all objects in one file";
 
 /// The settings of a feed that concern its files, as opposed to their rows.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -60,6 +60,7 @@ pub struct ParsedFile {
     /// The digest of the URL from which it was downloaded.
     pub(crate) url_digest: Option<String>,
     pub(crate) content_digest: [u8; 32],
+    pub(crate) indicator_digest: u64,
     pub(crate) entry_count: u64,
 }
 
@@ -72,7 +73,7 @@ pub(crate) struct FeedDifference {
     pub missing_hashes: Vec<Hash>,
     /// Whether `missing_hashes` has an exception.
     pub lacks_exception: bool,
-    /// The entries whose end the file states. No cut causes that, so no rule counts them.
+    /// The entries of whose indicators the file ends every one. No cut causes that, so no rule counts them.
     pub expired_hashes: Vec<Hash>,
     /// Whether the file has the last entry of the last complete one.
     pub has_last_entry: bool,
@@ -125,7 +126,7 @@ impl ImportStamp {
 
 impl ParsedFile {
     /// The file's own statement that it is partial outweighs a whole transfer.
-    fn is_declared_complete(&self) -> bool {
+    pub(crate) fn is_declared_complete(&self) -> bool {
         let is_whole_feed = self.transfer == Transfer::Whole && !self.ending.lacks_trailer;
         self.rules.is_complete || has_end_marker(&self.ending) || is_whole_feed
     }
@@ -386,6 +387,7 @@ impl FeedState {
         let change_time = self.change_time.filter(|_| self.content_digest == file.content_digest);
         let change_time = change_time.unwrap_or(unix_seconds).min(unix_seconds);
         self.history.record_import(file.file_digest, unix_seconds);
+        self.history.indicator_digest = file.indicator_digest;
         *self = Self {
             id: self.id,
             stamp: self.stamp.advance_to(file.stamp, unix_seconds),

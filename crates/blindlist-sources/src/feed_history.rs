@@ -68,6 +68,8 @@ pub(crate) struct FeedHistory {
     /// Whether a file has lasted that only the fraction of its time had made incomplete, since a file last gave the feed
     /// its time. The feed's files then do not come with a server's time.
     pub has_local_times: bool,
+    /// That of the indicators of the last imported file.
+    pub indicator_digest: u64,
 }
 
 impl FeedHistory {

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use blindlist_table::{METADATA_SHARD_COUNT, get_metadata_shard_index};
 use blindlist_url::hash_expression;
+use rayon::iter::Either;
 use rayon::prelude::*;
 
 use crate::catalog::{Catalog, SourceId};
@@ -12,6 +13,7 @@ use crate::entry::{Entry, Header, Listing};
 use crate::feed_files::FileDigest;
 use crate::feed_guard::{FeedDifference, Verdict};
 use crate::feed_history::{Claim, HashPrefix};
+use crate::feed_indicators::FileIndicators;
 use crate::feed_state::{AppliedFile, FeedState, ImportStamp, PublishedSettings};
 use crate::guard::{FEW_ENTRIES, SizeChange, list_unterminated_hashes};
 use crate::reserved_keys::is_reserved_key;
@@ -70,6 +72,7 @@ struct ChangedFeed {
     name: String,
     action: FeedAction,
     exceptions: BTreeSet<String>,
+    indicators: FileIndicators,
 }
 
 /// The changed feeds and settings of one version.
@@ -94,10 +97,12 @@ impl FeedBatch {
     /// Adds the feed `name` once. Its `contents` have no deletes, and are empty for `Remove`.
     pub fn add_feed(&mut self, name: String, mut action: FeedAction, contents: Contents) {
         let (feed_index, entry_count) = (self.feeds.len() as u32, contents.entries.len() as u64);
+        let indicators = FileIndicators::new(&contents.annotations.indicators);
         if let FeedAction::Import(file) | FeedAction::Accept(file) | FeedAction::Adopt(file) = &mut action {
+            file.indicator_digest = indicators.compute_digest();
             (file.content_digest, file.entry_count) = (contents.compute_digest(), entry_count);
         }
-        self.feeds.push(ChangedFeed { name, action, exceptions: contents.exceptions });
+        self.feeds.push(ChangedFeed { name, action, exceptions: contents.exceptions, indicators });
         self.records.par_extend(contents.entries.into_par_iter().map(|entry| FeedRecord { entry, feed_index }));
         // A stable sort merges the two sorted runs in linear time.
         self.records.par_sort_by(|left, right| left.entry.hash.cmp(&right.entry.hash));
@@ -210,6 +215,7 @@ impl Sources<'_> {
                 let mut feed = self.catalog.feeds.get(name).cloned().unwrap_or_else(|| self.catalog.create_feed(name));
                 feed.select_source(file);
                 candidate.is_unchanged = feed.content_digest == file.content_digest
+                    && feed.history.indicator_digest == file.indicator_digest
                     && feed.hold.is_none()
                     && feed.next_import_time.is_none();
                 candidate.difference = if candidate.is_unchanged {
@@ -293,13 +299,23 @@ impl Sources<'_> {
         Ok(missing_times.max().is_none_or(|newest| count_newer_entries(newest) > FEW_ENTRIES))
     }
 
-    /// Returns how many entries of the feed `feed_id` its file has, and those that it lacks.
+    /// Returns how many entries of the feed `feed_id` its `file` has, and those that it lacks, with whether it ends them.
     fn compare_listings(
         &self,
         batch: &FeedBatch,
         feed_index: u32,
         feed_id: u32,
-    ) -> Result<(u64, Vec<Hash>), SourceError> {
+        file: &ParsedFile,
+    ) -> Result<(u64, Vec<(Hash, bool)>), SourceError> {
+        let is_ended = |hash: &Hash, value: &[u8]| -> Result<bool, SourceError> {
+            let indicators = &batch.feeds[feed_index as usize].indicators;
+            Ok(file.expired_hashes.binary_search(hash).is_ok()
+                && (file.is_declared_complete()
+                    || indicators
+                        .iter_remaining_tags(hash, &self.decode_entry(hash, value)?, feed_id)
+                        .next()
+                        .is_none()))
+        };
         let compare_shard = |index| {
             let start = batch.records.partition_point(|record| get_metadata_shard_index(&record.entry.hash) < index);
             let (mut records, mut shared_count, mut missing_hashes) =
@@ -309,13 +325,13 @@ impl Sources<'_> {
                     let get_key = |record: &FeedRecord| (record.entry.hash, record.feed_index);
                     while records.next_if(|record| get_key(record) < (*hash, feed_index)).is_some() {}
                     let is_shared = records.next_if(|record| get_key(record) == (*hash, feed_index)).is_some();
-                    if is_shared { shared_count += 1 } else { missing_hashes.push(*hash) }
+                    if is_shared { shared_count += 1 } else { missing_hashes.push((*hash, is_ended(hash, value)?)) }
                 }
             }
             Ok((shared_count, missing_hashes))
         };
         let shards = (0..METADATA_SHARD_COUNT).into_par_iter().map(compare_shard);
-        let (counts, hashes): (Vec<u64>, Vec<Vec<Hash>>) = shards.collect::<Result<_, SourceError>>()?;
+        let (counts, hashes): (Vec<u64>, Vec<Vec<_>>) = shards.collect::<Result<_, SourceError>>()?;
         Ok((counts.iter().sum(), hashes.concat()))
     }
 
@@ -333,9 +349,10 @@ impl Sources<'_> {
                 None => known_exceptions().any(|expression| hash_expression(expression) == *hash),
             };
         let exceptions = &batch.feeds[feed_index as usize].exceptions;
-        let (shared_count, absent_hashes) = self.compare_listings(batch, feed_index, feed.id)?;
-        let (expired_hashes, mut missing_hashes): (Vec<_>, Vec<_>) =
-            absent_hashes.into_iter().partition(|hash| file.expired_hashes.binary_search(hash).is_ok());
+        let (shared_count, absent_hashes) = self.compare_listings(batch, feed_index, feed.id, file)?;
+        let (expired_hashes, mut missing_hashes): (Vec<_>, Vec<_>) = absent_hashes
+            .into_par_iter()
+            .partition_map(|(hash, is_ended)| if is_ended { Either::Left(hash) } else { Either::Right(hash) });
         let missing_exceptions = known_exceptions().filter(|known| !exceptions.contains(*known));
         let missing_entry_count = missing_hashes.len();
         missing_hashes.extend(missing_exceptions.map(|expression| hash_expression(expression)));
@@ -381,12 +398,14 @@ impl Sources<'_> {
         let stated = records.par_iter().filter_map(|record| Some((find_feed_id(record)?, &record.entry)));
         let inherited_decisions = self.inherit_fragment_decisions(stated, &mut catalog)?;
         let mut rewrite = self.start_rewrite(&catalog, records, scope, |hash, records, entry| {
-            let mut is_changed = false;
+            let (mut is_changed, mut has_new_tags) = (false, false);
             for edit in &edits {
                 let record = records.iter().find(|record| record.feed_index == edit.feed_index);
                 let listing_count = entry.listings.len();
                 is_changed |= edit.applies_to(hash, record.is_some())
                     && entry.apply_listing(edit.feed_id, record.and_then(|record| record.to_listing(edit.feed_id)));
+                let indicators = &batch.feeds[edit.feed_index as usize].indicators;
+                has_new_tags |= indicators.update_tags(hash, entry, edit.feed_id, edit.verdict == Verdict::Apply);
                 if edit.is_adoption && entry.listings.len() > listing_count && !self.is_listed(hash) {
                     entry.statements.get_permanent_mut().temporary = Some(None);
                 }
@@ -394,7 +413,7 @@ impl Sources<'_> {
             if let Some(decision) = inherited_decisions.get(hash).filter(|_| is_changed) {
                 entry.statements.replace_decision(decision.clone(), None);
             }
-            if is_changed { Effect::Changed } else { Effect::Unchanged }
+            if is_changed || has_new_tags { Effect::Changed } else { Effect::Unchanged }
         })?;
         if rewrite.deferred_expression_count > 0 {
             let edited_feeds =

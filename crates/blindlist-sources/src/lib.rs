@@ -19,6 +19,7 @@ mod feed_directory;
 mod feed_files;
 mod feed_guard;
 mod feed_history;
+mod feed_indicators;
 mod feed_rollback;
 mod feed_settings;
 mod feed_state;

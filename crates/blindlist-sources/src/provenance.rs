@@ -137,7 +137,7 @@ impl Catalog {
 
     /// Describes the listed `entry`.
     pub(crate) fn describe_entry(&self, entry: &Entry<'_>) -> Provenance {
-        let Entry { header, listings, statements } = entry;
+        let Entry { header, listings, statements, .. } = entry;
         let mut sources: Vec<_> = listings.iter().filter_map(|listing| self.find_feed_name(listing.feed_id)).collect();
         sources.sort_unstable();
         let name_origin = |origin| if origin == Origin::Unattributed { FIRST_LIST_SOURCE } else { PUBLICATION_SOURCE };

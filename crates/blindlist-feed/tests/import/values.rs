@@ -183,7 +183,16 @@ fn each_defanged_dot_lists_the_host_that_it_hides() {
 
 #[test]
 fn backslash_before_an_at_sign_ends_the_host() {
-    for url in [r"https://a.test\.@b.test/", r"hxxps://a[.]test\.@b[.]test/"] {
+    for url in [
+        r"https://a.test\.@b.test/",
+        r"hxxps://a[.]test\.@b[.]test/",
+        r"https:\//a.test\.@b.test/",
+        r"https:/\/a.test\.@b.test/",
+    ] {
         assert_expressions(&import_list(format!("{url}\n")), &["a.test/.@b.test/"]);
+    }
+    for (url, expected) in [(r"https://a\.test?to=x@b.test", "a.test/?to=x@b.test"), (r"hxxps://x@a\.test/", "a.test/")]
+    {
+        assert_expressions(&import_list(format!("{url}\n")), &[expected]);
     }
 }

@@ -12,6 +12,7 @@ mod feed_faults;
 mod file_model;
 mod harness;
 mod operations;
+mod page_model;
 mod publications;
 mod releases;
 mod rollback;
