@@ -34,7 +34,8 @@ def test_scenario() -> tuple[bool, str]:
         cluster.environments["publisher-0"] = {"PATH": os.environ["BLINDLIST_OLD_BIN"]}
         cluster.start_node("publisher-0")
         cluster.wait_until_ready()
-        require(os.environ["BLINDLIST_OLD_BIN"] in os.readlink(f"/proc/{cluster.pids['publisher-0']}/exe"), "no release")
+        program = os.readlink(f"/proc/{cluster.pids['publisher-0']}/exe")
+        require(program.startswith(os.environ["BLINDLIST_OLD_BIN"]), program)
         wait_or_fail(lambda: len(cluster.export_records()) == 5, 60, "the release has other entries")
         for host in ("feed.example", "twice.example"):
             require(host in cluster.log_command("search", host).stdout, f"the release does not find {host}")
