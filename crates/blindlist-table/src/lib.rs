@@ -71,4 +71,4 @@ pub use stripe::{BOTH_STRIPE_COUNTS, CHUNK_SIZE, MAX_STRIPE_COUNT, PartialRecord
 #[cfg(feature = "builder")]
 pub use table::{Table, TableError};
 #[cfg(feature = "builder")]
-pub use update::{Applied, RowDiff, StripeDiff, TableDiff};
+pub use update::{Applied, DiffScope, RowDiff, StripeDiff, TableDiff};

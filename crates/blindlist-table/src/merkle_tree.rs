@@ -2,7 +2,7 @@
 
 use crate::batch_hash::hash_inputs;
 use crate::buffer::Buffer;
-use crate::encoding::xor_arrays;
+use crate::encoding::{xor_arrays, xor_into};
 use crate::geometry::{Geometry, LEAF_ROWS, Row, get_child_indices, get_parent_index};
 use crate::merkle::{EMPTY_HASH, Node, TreeId};
 use crate::parallel;
@@ -71,14 +71,12 @@ impl<const N: usize> PathHashes<N> {
         read_stored_values: impl FnOnce(&[u32], &mut [Node]),
         mut visit_parent: impl FnMut(u32, &[[Node; 2]; N]),
     ) -> Option<()> {
-        let mut children = Vec::from_iter(self.indices.drain(..).map(|index| get_parent_index(level, index)).zip(0..));
-        // The children of a leaf's level form two ascending runs, which a stable sort merges.
-        children.sort_by_key(|child: &(_, u32)| child.0);
-        let iter_families = || children.chunk_by(|left, right| left.0.0 == right.0.0);
-        self.indices.extend(iter_families().map(|family| family[0].0.0));
+        let children = sort_by_parent(level, &self.indices);
+        self.indices.clear();
+        self.indices.extend(children.chunk_by(is_same_family).map(|family| family[0].0.0));
         let (mut stored_values, mut pairs) = (vec![EMPTY_HASH; self.indices.len()], Vec::with_capacity(children.len()));
         read_stored_values(&self.indices, &mut stored_values);
-        for (family, stored_value) in iter_families().zip(&stored_values) {
+        for (family, stored_value) in children.chunk_by(is_same_family).zip(&stored_values) {
             let ((index, is_right), position) = family[0];
             let hashes = &self.hashes[position as usize];
             let sibling = xor_arrays(&hashes[0], stored_value);
@@ -106,6 +104,50 @@ impl<const N: usize> PathHashes<N> {
     pub(crate) fn get_first_hashes(&self) -> Option<[Node; N]> {
         self.hashes.first().copied()
     }
+}
+
+/// Some rows of a sub-table and their ancestors, which are the same in the tree of each stripe.
+pub(crate) struct RowPaths {
+    /// For each level, the ascending indices.
+    indices: Vec<Vec<u32>>,
+    /// For each of those below the root, the position of its parent in the next level's.
+    parent_positions: Vec<Vec<u32>>,
+}
+
+impl RowPaths {
+    pub(crate) fn new(geometry: Geometry, row_indices: Vec<u32>) -> Self {
+        let mut paths = Self { indices: vec![row_indices], parent_positions: Vec::new() };
+        for level in 1..=geometry.depth() {
+            let children = sort_by_parent(level, &paths.indices[level as usize - 1]);
+            let (mut parents, mut positions) = (Vec::new(), vec![0; children.len()]);
+            for family in children.chunk_by(is_same_family) {
+                family.iter().for_each(|child| positions[child.1 as usize] = parents.len() as u32);
+                parents.push(family[0].0.0);
+            }
+            paths.indices.push(parents);
+            paths.parent_positions.push(positions);
+        }
+        paths
+    }
+
+    pub(crate) fn count_ancestors(&self) -> usize {
+        self.indices[1..].iter().map(Vec::len).sum()
+    }
+}
+
+/// The index of a node's parent, whether it is the right child, and its position among some nodes of its level.
+type Child = ((u32, bool), u32);
+
+/// Returns the nodes with `indices` in the order of their parents at `level`.
+fn sort_by_parent(level: u32, indices: &[u32]) -> Vec<Child> {
+    let mut children = Vec::from_iter(indices.iter().map(|&index| get_parent_index(level, index)).zip(0..));
+    // The children of a leaf's level form two ascending runs, which a stable sort merges.
+    children.sort_by_key(|child: &Child| child.0);
+    children
+}
+
+fn is_same_family(left: &Child, right: &Child) -> bool {
+    left.0.0 == right.0.0
 }
 
 /// The hashes of all nodes of one sub-table.
@@ -136,32 +178,31 @@ impl MerkleTree {
         }
     }
 
-    /// Rehashes the rows at `row_indices` and their ancestors. Returns the sorted changes of the stored values.
-    pub(crate) fn rehash_rows(&mut self, rows: &[Row], row_indices: &[u32]) -> Vec<NodeDiff> {
-        let id = self.id;
-        let mut node_diffs = Vec::new();
-        let mut indices = row_indices.to_vec();
-        let mut hashes = vec![EMPTY_HASH; indices.len()];
-        fill_chunks(&mut hashes, |first, hashes| hash_rows(id, rows, hashes, |offset| indices[first + offset]));
-        for level in 1..self.levels.len() as u32 {
-            let mut parents: Vec<u32> = indices.iter().map(|&index| get_parent_index(level, index).0).collect();
-            parents.sort_unstable();
-            parents.dedup();
-            let old_values = parallel::map_items(&parents, |&index| self.get_stored_value(level, index));
-            self.set_hashes(level - 1, &indices, &hashes);
-            for (&index, old_value) in parents.iter().zip(&old_values) {
-                let difference = xor_arrays(old_value, &self.get_stored_value(level, index));
-                node_diffs.push(NodeDiff { subtable: id.subtable, level, index, difference });
-            }
-            let children: &[Node] = &self.levels[level as usize - 1];
-            hashes.truncate(parents.len());
-            fill_chunks(&mut hashes, |first, hashes| {
-                hash_nodes((id, level), children, hashes, |offset| parents[first + offset])
+    /// Rehashes the rows and nodes of `paths`, and appends the sorted changes of the stored values to any `node_diffs`.
+    pub(crate) fn rehash_paths(&mut self, rows: &[Row], paths: &RowPaths, mut node_diffs: Option<&mut Vec<NodeDiff>>) {
+        let (id, mut hashes) = (self.id, vec![EMPTY_HASH; paths.indices[0].len()]);
+        for (level, indices) in paths.indices.iter().enumerate() {
+            hashes.truncate(indices.len());
+            let levels = &self.levels;
+            fill_chunks(&mut hashes, |first, hashes| match level {
+                0 => hash_rows(id, rows, hashes, |offset| indices[first + offset]),
+                _ => hash_nodes((id, level as u32), &levels[level - 1], hashes, |offset| indices[first + offset]),
             });
-            indices = parents;
+            let nodes: &mut [Node] = &mut self.levels[level];
+            for (&index, hash) in indices.iter().zip(&mut hashes) {
+                *hash = xor_arrays(&std::mem::replace(&mut nodes[index as usize], *hash), hash);
+            }
+            // A stored value changes by the XOR of the changes of its children.
+            if let (Some(diffs), Some(parents)) = (&mut node_diffs, paths.indices.get(level + 1)) {
+                let (first_position, subtable) = (diffs.len(), id.subtable);
+                let create_diff =
+                    |&index| NodeDiff { subtable, level: level as u32 + 1, index, difference: EMPTY_HASH };
+                diffs.extend(parents.iter().map(create_diff));
+                for (&position, difference) in paths.parent_positions[level].iter().zip(&hashes) {
+                    xor_into(&mut diffs[first_position + position as usize].difference, difference);
+                }
+            }
         }
-        self.set_hashes(self.levels.len() as u32 - 1, &indices, &hashes);
-        node_diffs
     }
 
     /// Returns whether the sub-table's `rows` at `indices` have the hashes that the tree holds.
@@ -199,13 +240,6 @@ impl MerkleTree {
         }
         let [left, right] = get_child_hashes(level, index, &self.levels[level as usize - 1]);
         xor_arrays(&left, &right)
-    }
-
-    fn set_hashes(&mut self, level: u32, indices: &[u32], hashes: &[Node]) {
-        let nodes: &mut [Node] = &mut self.levels[level as usize];
-        for (&index, hash) in indices.iter().zip(hashes) {
-            nodes[index as usize] = *hash;
-        }
     }
 }
 

@@ -13,7 +13,7 @@
 
 use std::fmt;
 
-use crate::geometry::{CELLS_PER_ROW, Geometry, NODE_SIZE, ROW_SIZE, Row};
+use crate::geometry::{CELLS_PER_ROW, Geometry, NODE_SIZE, ROW_SIZE};
 use crate::record::{MAX_DETAIL_SIZE, RECORD_HEADER_SIZE, RECORD_SIZE, Record, RecordKind};
 
 /// The stripes of a striped table.
@@ -91,13 +91,6 @@ impl Stripe {
         let chunk_index = self.get_chunk_index(cell[RECORD_HEADER_SIZE - 1]);
         output[..HEADER_SIZE].copy_from_slice(&cell[OMITTED_SIZE..RECORD_HEADER_SIZE]);
         output[HEADER_SIZE..].copy_from_slice(&cell[RECORD_HEADER_SIZE + chunk_index * CHUNK_SIZE..][..CHUNK_SIZE]);
-    }
-
-    /// Returns the row of a stripe other than [`Self::WHOLE`].
-    pub(crate) fn derive_row(self, row: &Row) -> [u8; STRIPE_ROW_SIZE] {
-        let mut output = [0; STRIPE_ROW_SIZE];
-        self.write_row(row, &mut output);
-        output
     }
 
     fn get_chunk_index(self, detail_size: u8) -> usize {

@@ -7,7 +7,7 @@ use crate::delta::{Delta, Operation, sort_by_hash};
 use crate::encoding::{xor_arrays, xor_into};
 use crate::geometry::{CELLS_PER_ROW, Geometry, LEAF_ROWS, ROW_SIZE, Row, SUBTABLE_COUNT, Seed};
 use crate::merkle::Roots;
-use crate::merkle_tree::NodeDiff;
+use crate::merkle_tree::{NodeDiff, RowPaths};
 use crate::parallel;
 use crate::placement::{CellId, PlacementEdit, RowSummary, Source, UndoLog, get_cell_id};
 use crate::record::{CompactRecord, RECORD_SIZE, Record, get_cell_hash};
@@ -38,12 +38,21 @@ pub struct RowDiff<const SIZE: usize = ROW_SIZE> {
 pub struct TableDiff {
     /// Sorted by sub-table and index.
     pub rows: Vec<RowDiff>,
-    /// Sorted by sub-table, level and index.
+    /// Sorted by sub-table, level and index. It is empty in a table whose slots read only the stripes.
     pub nodes: Vec<NodeDiff>,
     /// The same for each stripe, if the table has stripes.
     pub stripes: Vec<StripeDiff>,
     /// The encoded [`CellPatch`](crate::CellPatch) from the old table to the new one.
     pub cells: Vec<u8>,
+}
+
+/// What a [`TableDiff`] holds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum DiffScope {
+    /// Only the whole rows, which suffice for the prefilter and for undoing.
+    Rows,
+    /// Also what the patches of workers need, which is twice as much again with stripes.
+    Patches,
 }
 
 /// The part of a [`TableDiff`] for one stripe.
@@ -135,7 +144,7 @@ impl Applied {
     pub fn into_diff(self) -> Option<TableDiff> {
         match self.undo {
             Undo::Patch { diff, .. } if self.stripe_count != MAX_STRIPE_COUNT => Some(diff),
-            Undo::Patch { diff, .. } => Some(TableDiff { rows: Vec::new(), nodes: Vec::new(), ..diff }),
+            Undo::Patch { diff, .. } => Some(TableDiff { rows: Vec::new(), ..diff }),
             Undo::Replace(_) => None,
         }
     }
@@ -160,7 +169,7 @@ impl Table {
     /// Applies `delta`, and places every record again if `seed` differs from the table's. The result depends only on
     /// the table, `delta` and `seed`. On error the table is unchanged.
     pub fn apply_delta(&mut self, delta: &Delta, seed: &Seed) -> Result<Applied, TableError> {
-        self.apply_delta_with_layout(delta, (self.geometry, self.stripe_count()), seed)
+        self.apply_delta_with_layout(delta, (self.geometry, self.stripe_count()), seed, DiffScope::Patches)
     }
 
     /// Like [`Table::apply_delta`], and also places every record again if `geometry` differs from the table's.
@@ -171,6 +180,7 @@ impl Table {
         delta: &Delta,
         (geometry, stripe_count): (Geometry, u8),
         seed: &Seed,
+        scope: DiffScope,
     ) -> Result<Applied, TableError> {
         let edits = self.locate_entries(delta)?;
         let record_count = self.record_count + delta.counts().added - delta.counts().removed;
@@ -181,7 +191,7 @@ impl Table {
         let undo = if (geometry, stripe_count, *seed) == (self.geometry, self.stripe_count(), self.seed)
             && delta.len() <= bulk_count.max(self.rows.len() / MIN_ROWS_PER_DIFF_ENTRY)
         {
-            self.patch_in_place(delta, &edits)?
+            self.patch_in_place(delta, &edits, scope)?
         } else {
             let successor = self.build_successor(delta, &edits, (geometry, stripe_count), seed)?;
             Undo::Replace(Box::new(std::mem::replace(self, successor)))
@@ -200,7 +210,7 @@ impl Table {
             Undo::Replace(previous) => *self = *previous,
             Undo::Patch { diff, undo_log, record_count } => {
                 undo_log.roll_back(&mut self.placement);
-                self.xor_rows(&diff.rows);
+                self.xor_rows(&diff.rows, |_| false);
                 self.record_count = record_count;
             }
         }
@@ -221,11 +231,11 @@ impl Table {
         edits.map(|(entry_index, edit)| edit.ok_or(TableError::DeltaMismatch { entry_index })).collect()
     }
 
-    fn patch_in_place(&mut self, delta: &Delta, edits: &[Edit]) -> Result<Undo, TableError> {
+    fn patch_in_place(&mut self, delta: &Delta, edits: &[Edit], scope: DiffScope) -> Result<Undo, TableError> {
         let undo_log = place_edits(&mut self.placement, edits)?;
-        let row_count = self.geometry.row_count();
-        let row_ids = undo_log.get_sorted_row_ids();
-        let cells = self.encode_cell_patch(delta, &row_ids);
+        let (row_count, stripe_count) = (self.geometry.row_count(), self.stripe_count());
+        let (row_ids, has_patches) = (undo_log.get_sorted_row_ids(), scope == DiffScope::Patches);
+        let cells = if has_patches { self.encode_cell_patch(delta, &row_ids) } else { Vec::new() };
         let mut rows = parallel::map_items(&row_ids, |&row_id| {
             let mut row = [0; ROW_SIZE];
             self.write_row(delta, row_id, &self.placement[row_id as usize], &mut row);
@@ -233,10 +243,11 @@ impl Table {
             RowDiff { subtable: (row_id / row_count) as usize, index: row_id % row_count, difference }
         });
         rows.retain(|row| row.difference != [0; ROW_SIZE]);
-        undo_log.commit(&mut self.placement);
-        let stripes = Stripe::iter_all(self.stripe_count()).filter(|&stripe| stripe != Stripe::WHOLE);
+        let stripes = Stripe::iter_all(stripe_count).filter(|&stripe| stripe != Stripe::WHOLE && has_patches);
         let stripe_rows: Vec<_> = stripes.map(|stripe| self.derive_row_diffs(stripe, &rows)).collect();
-        let mut node_diffs = self.xor_rows(&rows).into_iter();
+        undo_log.commit(&mut self.placement);
+        let is_served = |stripe| has_patches && Stripe::iter_all(stripe_count).any(|served| served == stripe);
+        let mut node_diffs = self.xor_rows(&rows, is_served).into_iter();
         let nodes = node_diffs.next().expect("every table has the trees of its whole records");
         let stripes = stripe_rows.into_iter().zip(node_diffs).map(|(rows, nodes)| StripeDiff { rows, nodes }).collect();
         Ok(Undo::Patch { diff: TableDiff { rows, nodes, stripes, cells }, undo_log, record_count: self.record_count })
@@ -261,29 +272,44 @@ impl Table {
         bytes
     }
 
-    /// Returns the change of `stripe` for each of `row_diffs`, which are not applied yet.
+    /// Returns the change of `stripe` for each of `row_diffs`, which are neither applied nor committed yet.
     fn derive_row_diffs(&self, stripe: Stripe, row_diffs: &[RowDiff]) -> Vec<RowDiff<STRIPE_ROW_SIZE>> {
-        parallel::map_items(row_diffs, |&RowDiff { subtable, index, ref difference }| {
-            // The position of a chunk depends on the detail's size, so a stripe is not linear in the row.
-            let old_row = &get_subtable_rows(&self.rows, subtable)[index as usize];
-            let [old, new] = [old_row, &xor_arrays(old_row, difference)].map(|row| stripe.derive_row(row));
-            RowDiff { subtable, index, difference: xor_arrays(&old, &new) }
+        parallel::map_items(row_diffs, |row_diff| {
+            let (subtable, index, size) = (row_diff.subtable, row_diff.index, stripe.cell_size());
+            let row_id = subtable * self.geometry.row_count() as usize + index as usize;
+            let mut rows = [[0; STRIPE_ROW_SIZE]; 2];
+            for column in (0..CELLS_PER_ROW).filter(|&column| self.placement[row_id].is_modified(column)) {
+                // The position of a chunk depends on the detail's size, so a stripe is not linear in the row.
+                let old_cell = &self.rows[row_id].as_chunks().0[column];
+                let new_cell = xor_arrays(old_cell, &row_diff.difference.as_chunks().0[column]);
+                stripe.write_cell(old_cell, &mut rows[0][column * size..][..size]);
+                stripe.write_cell(&new_cell, &mut rows[1][column * size..][..size]);
+            }
+            RowDiff { subtable, index, difference: xor_arrays(&rows[0], &rows[1]) }
         })
     }
 
-    /// XORs `row_diffs` into the rows, and returns the changed nodes of the whole records and of each stripe.
-    fn xor_rows(&mut self, row_diffs: &[RowDiff]) -> Vec<Vec<NodeDiff>> {
-        let row_count = self.geometry.row_count() as usize;
-        let mut row_indices: [Vec<u32>; SUBTABLE_COUNT] = Default::default();
-        for diff in row_diffs {
-            xor_into(&mut self.rows[diff.subtable * row_count + diff.index as usize], &diff.difference);
-            row_indices[diff.subtable].push(diff.index);
-        }
-        let node_diffs = parallel::map_chunks(&mut self.trees, 1, parallel::is_large(row_diffs.len()), |_, trees| {
-            let subtable = trees[0].id.subtable;
-            trees[0].rehash_rows(get_subtable_rows(&self.rows, subtable), &row_indices[subtable])
+    /// XORs `row_diffs` into the rows, and returns the changed nodes of the whole records and of each stripe. They are
+    /// empty unless `needs_nodes` accepts the stripe.
+    fn xor_rows(&mut self, row_diffs: &[RowDiff], needs_nodes: impl Fn(Stripe) -> bool + Sync) -> Vec<Vec<NodeDiff>> {
+        let (geometry, is_parallel) = (self.geometry, parallel::is_large(row_diffs.len()));
+        let row_count = geometry.row_count() as usize;
+        let paths = parallel::map_chunks(&mut self.rows, row_count, is_parallel, |first_row_id, rows| {
+            let own_diffs = row_diffs.iter().filter(|diff| diff.subtable == first_row_id / row_count);
+            let apply_diff = |diff: &RowDiff| {
+                xor_into(&mut rows[diff.index as usize], &diff.difference);
+                diff.index
+            };
+            RowPaths::new(geometry, own_diffs.map(apply_diff).collect())
         });
-        node_diffs.chunks(SUBTABLE_COUNT).map(<[_]>::concat).collect()
+        parallel::map_chunks(&mut self.trees, SUBTABLE_COUNT, is_parallel, |_, trees| {
+            let node_count = paths.iter().map(RowPaths::count_ancestors).sum();
+            let mut node_diffs = needs_nodes(trees[0].id.stripe).then(|| Vec::with_capacity(node_count));
+            for (tree, paths) in trees.iter_mut().zip(&paths) {
+                tree.rehash_paths(get_subtable_rows(&self.rows, tree.id.subtable), paths, node_diffs.as_mut());
+            }
+            node_diffs.unwrap_or_default()
+        })
     }
 
     /// Returns a new table with the result of `delta`, except for its `record_count`.

@@ -9,7 +9,7 @@ use blindlist_protocol::{
     NodeId, NodeSecret, TableLayout, Trust, VersionId,
 };
 use blindlist_runtime::Random;
-use blindlist_table::{Delta, Metadata, PopularSites, Seed, Table, TableError, get_max_metadata_size};
+use blindlist_table::{Delta, DiffScope, Metadata, PopularSites, Seed, Table, TableError, get_max_metadata_size};
 
 use super::publication::{Edit, Outcome, PublishError, Request, RequestMode};
 use crate::replica::HistoryError;
@@ -229,7 +229,7 @@ impl VersionBuilder {
             }
             let new_sites = current_sites.as_ref().is_some_and(|current| *current != sites).then(|| sites.clone());
             self.try_seeds(Some(list.table().seed()), |seed| {
-                list.stage_delta(delta, layout, seed, new_sites.as_ref(), true)
+                list.stage_delta(delta, layout, seed, new_sites.as_ref(), true, DiffScope::Rows)
             })?;
             let is_false_match = |hash: &&[u8; 32]| list.has_prefix_collision(hash) && !contains(&sites, hash);
             additions = exempt_hashes.iter().filter(is_false_match).collect();

@@ -7,8 +7,8 @@ use blindlist_protocol::{
     ByteArray, Delegated, Digest, FilterDigests, Manifest, TableLayout, Trust, VersionId, is_successor_number,
 };
 use blindlist_table::{
-    Applied, Delta, METADATA_SHARD_COUNT, Metadata, PopularSites, PrefilterApplied, PrefilterError, PrefilterFormat,
-    PrefilterState, Seed, Stripe, Table, TableDiff,
+    Applied, Delta, DiffScope, METADATA_SHARD_COUNT, Metadata, PopularSites, PrefilterApplied, PrefilterError,
+    PrefilterFormat, PrefilterState, Seed, Stripe, Table, TableDiff,
 };
 
 use super::files::{FileKind, HistoryError, VersionFile, check_field};
@@ -195,6 +195,7 @@ impl List {
             &manifest.seed.0,
             decode_popular_sites(file)?.as_ref(),
             manifest.has_typed_prefilter(),
+            DiffScope::Patches,
         )?;
         self.check_contents(manifest).inspect_err(|_| self.discard_staged())?;
         self.set_staged_file(file, metadata);
@@ -209,8 +210,9 @@ impl List {
         seed: &Seed,
         new_popular_sites: Option<&PopularSites>,
         has_typed_prefilter: bool,
+        scope: DiffScope,
     ) -> Result<(), HistoryError> {
-        let table = self.table.apply_delta_with_layout(delta, (layout.geometry, layout.stripe_count), seed)?;
+        let table = self.table.apply_delta_with_layout(delta, (layout.geometry, layout.stripe_count), seed, scope)?;
         let applied = self
             .prefilter
             .as_mut()

@@ -89,3 +89,18 @@ fn diff_of_each_stripe_leads_to_the_stripe_of_the_new_table_and_is_undone() {
     table.undo(applied);
     assert_eq!(table.list_stripe_roots(), original.list_stripe_roots());
 }
+
+#[test]
+fn diff_of_only_the_rows_gives_the_same_table_and_is_undone() {
+    let original = build_striped_table();
+    let (mut expected, mut actual) = (original.clone(), original.clone());
+    let changes = (0..150).map(|id| Change::Upsert(create_sized_record(id, 200 - id as usize))).collect();
+    let (delta, _) = original.compute_delta(changes, false).unwrap();
+    let rows = expected.apply_delta(&delta, &original.seed()).unwrap().diff().unwrap().rows.clone();
+    let layout = (original.geometry(), original.stripe_count());
+    let applied = actual.apply_delta_with_layout(&delta, layout, &original.seed(), DiffScope::Rows).unwrap();
+    assert!(applied.diff() == Some(&TableDiff { rows, ..TableDiff::default() }));
+    assert_eq!((actual.roots(), actual.list_stripe_roots()), (expected.roots(), expected.list_stripe_roots()));
+    actual.undo(applied);
+    assert_eq!(actual.list_stripe_roots(), original.list_stripe_roots());
+}

@@ -107,7 +107,7 @@ fn resize_keeps_every_record_and_is_undone() {
         let (mut table, geometry) = (original.clone(), Geometry::new(max_records).unwrap());
         let changes = vec![Change::Delete(create_hash(0)), Change::Upsert(create_record(15_000, 0))];
         let (delta, _) = table.compute_delta(changes, false).unwrap();
-        let applied = table.apply_delta_with_layout(&delta, (geometry, 1), &SEED).unwrap();
+        let applied = table.apply_delta_with_layout(&delta, (geometry, 1), &SEED, DiffScope::Rows).unwrap();
         assert_eq!((table.geometry(), table.record_count()), (geometry, 15_000));
         assert_eq!(look_up_record(&table, &create_hash(0)), None);
         assert!((1..=15_000).all(|id| look_up_record(&table, &create_hash(id)) == Some(create_record(id, 0))));
@@ -121,7 +121,7 @@ fn resize_keeps_every_record_and_is_undone() {
 fn resize_below_the_record_count_changes_nothing() {
     let original = build_table(20_000, 15_000);
     let (mut table, (delta, _)) = (original.clone(), original.compute_delta(Vec::new(), false).unwrap());
-    let result = table.apply_delta_with_layout(&delta, (Geometry::new(14_999).unwrap(), 1), &SEED);
+    let result = table.apply_delta_with_layout(&delta, (Geometry::new(14_999).unwrap(), 1), &SEED, DiffScope::Rows);
     assert_eq!(result.unwrap_err(), TableError::TooManyRecords { record_count: 15_000, max_records: 14_999 });
     assert_same_table(&table, &original);
 }
@@ -134,6 +134,6 @@ fn doubled_table_keeps_each_record_in_its_subtable() {
         cells.map(<[u8]>::to_vec).collect::<std::collections::BTreeSet<_>>()
     };
     let (expected, (delta, _)) = (list_first_subtable(&table), table.compute_delta(Vec::new(), false).unwrap());
-    table.apply_delta_with_layout(&delta, (Geometry::new(31_200).unwrap(), 1), &SEED).unwrap();
+    table.apply_delta_with_layout(&delta, (Geometry::new(31_200).unwrap(), 1), &SEED, DiffScope::Rows).unwrap();
     assert!(list_first_subtable(&table) == expected);
 }
