@@ -91,6 +91,12 @@ impl PhaseTable {
         next_tick + self.max_wait_ticks as u64
     }
 
+    /// Returns the last tick before `next_tick` that has forwarded the batch of `phase`.
+    pub fn find_previous_tick(&self, phase: Phase, next_tick: u64) -> Option<u64> {
+        let elapsed = next_tick.checked_sub(u64::from(phase.index) + 1)?;
+        Some(next_tick - 1 - u64::from(self.get_phase_index(elapsed)))
+    }
+
     /// Returns the sessions that have a phase, which are those that send slots.
     pub fn count_sessions(&self) -> usize {
         (0..2 * self.get_phase_count()).map(|index| self.sessions.get_list(index).len()).sum()

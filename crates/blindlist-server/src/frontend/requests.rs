@@ -39,7 +39,7 @@ pub(super) struct Request {
     /// The batch tick from which the response may leave. It is set when the session's batch comes up.
     pub due_tick: Option<u64>,
     /// The last batch tick from which a response meets the deadline.
-    last_batch_tick: u64,
+    pub last_batch_tick: u64,
     pub is_in_forward_queue: bool,
     /// Whether its slots have the lowest priority, so that they take only capacity that no other client needs.
     pub uses_spare_capacity: bool,

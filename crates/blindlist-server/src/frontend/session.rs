@@ -10,6 +10,14 @@ use super::phases::Phase;
 use super::request_rate::{RateClass, RequestLimiter};
 use super::requests::{FreeBuffers, PendingRequests};
 
+#[derive(Clone, Copy)]
+pub(super) struct UnopenedRequest {
+    pub sequence: u32,
+    pub class: RateClass,
+    /// The tick of its response, if it follows a batch that has left.
+    pub due_tick: Option<NonZeroU64>,
+}
+
 pub(super) struct ClientSession {
     pub id: SessionId,
     pub address: ClientAddress,
@@ -36,8 +44,10 @@ pub(super) struct ClientSession {
     pub deferred_reply_tick: Option<NonZeroU64>,
     pub is_in_status_queue: bool,
     pub limiter: RequestLimiter,
-    /// The sequence number and class of the newest request within the rate, until its first slot arrives.
-    pub unopened_request: Option<(u32, RateClass)>,
+    /// The newest request within the rate, until its first slot arrives.
+    pub unopened_request: Option<UnopenedRequest>,
+    /// Whether that request arrived shortly after the session's batch.
+    pub was_request_late: bool,
     pub pending: Option<Box<PendingRequests>>,
 }
 
@@ -60,6 +70,7 @@ impl ClientSession {
             is_in_status_queue: false,
             limiter: RequestLimiter::default(),
             unopened_request: None,
+            was_request_late: false,
             pending: None,
         }
     }

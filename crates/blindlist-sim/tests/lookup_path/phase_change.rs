@@ -156,7 +156,36 @@ fn second_member_answers_the_first_slot_of_each_client() {
     }
 }
 
-/// The requests of two seconds arrive together, and are more than the three batches within the deadline hold.
+/// The requests of half a second arrive together, and are more than the three batches within the deadline hold.
+#[test]
+fn requests_that_arrive_together_shortly_after_their_batches_are_on_time() {
+    let mut cluster = start_fleet(4 * SECOND, 760, 800, 8);
+    let failed_before = count_failed_slots(&cluster);
+    let clients = Vec::from_iter(cluster.clients.iter().map(|client| client.0));
+    let frontends = Operator::BOTH.map(|operator| cluster.list_hosts(operator, Role::Frontend)).concat();
+    let addresses = cluster.deployment.topologies.iter().flat_map(|topology| topology.cells[0].iter_frontends());
+    let addresses = Vec::from_iter(addresses.map(|(_, addresses)| addresses.public));
+    let (sender, requests) = std::sync::mpsc::channel();
+    cluster.world.set_send_observer(move |sent| {
+        if addresses.contains(&sent.destination) {
+            sender.send((sent.source, sent.destination, sent.bytes.to_vec())).unwrap();
+        }
+    });
+    for _ in 0..8 {
+        requests.try_iter().for_each(drop);
+        cluster.world.partition_one_way(&clients, &frontends);
+        cluster.world.run_for(SECOND / 2);
+        cluster.world.heal_partitions();
+        for (source, destination, bytes) in requests.try_iter() {
+            cluster.world.inject_datagram(source, destination, &bytes);
+        }
+        cluster.world.run_for(SECOND * 43 / 10);
+    }
+    assert_eq!(count_failed_slots(&cluster) - failed_before, 0);
+    assert_eq!(cluster.get_frontend_report(Operator::A, 0).unscheduled_request_count, 0);
+}
+
+/// The requests of three seconds arrive together, and are more than the three batches within the deadline hold.
 #[test]
 fn frontend_counts_the_late_requests_that_find_no_batch() {
     let mut cluster = start_fleet(10 * SECOND, 200, 250, 7);
@@ -164,7 +193,7 @@ fn frontend_counts_the_late_requests_that_find_no_batch() {
         |cluster: &mut Cluster| cluster.get_frontend_report(Operator::A, 0).unscheduled_request_count;
     let (unscheduled_before, failed_before) = (count_unscheduled(&mut cluster), count_failed_slots(&cluster));
     let clients = Vec::from_iter(cluster.clients.iter().map(|client| client.0));
-    for delay in (0..=20).rev().map(|index| index * SECOND / 10) {
+    for delay in (0..=30).rev().map(|index| index * SECOND / 10) {
         let conditions = NetworkConditions { delay: delay..=delay, ..NetworkConditions::default() };
         clients.iter().for_each(|&host| cluster.world.set_host_conditions(host, conditions.clone()));
         cluster.world.run_for(SECOND / 10);

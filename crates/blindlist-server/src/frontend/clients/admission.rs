@@ -1,5 +1,6 @@
 //! The lease and the phase that a session's request headers obtain, and their end.
 
+use std::num::NonZeroU64;
 use std::ops::Range;
 
 use blindlist_protocol::messages::client::{Intent, RequestHeader};
@@ -8,11 +9,15 @@ use blindlist_runtime::{Now, Time};
 
 use super::ClientSet;
 use crate::frontend::leases::{Holder, LeaseRequester};
-use crate::frontend::phases::PhaseRequester;
+use crate::frontend::phases::{PhaseRequester, PhaseTable};
 use crate::frontend::request_rate::RateClass;
+use crate::frontend::requests::ReplyTiming;
+use crate::frontend::session::{ClientSession, UnopenedRequest};
 
 /// A session with a phase loses its lease when this many consecutive requests have found no batch within the deadline.
 const MAX_MISSED_BATCHES: u8 = 3;
+/// A request may follow its batch by up to the reply delay divided by this. The workers need the rest.
+const LATENESS_DIVISOR: u64 = 4;
 
 impl ClientSet {
     /// Grants, renews or ends the session's lease. Returns the index of the session that lost its lease to it.
@@ -64,7 +69,7 @@ impl ClientSet {
             self.over_rate_count += 1;
             return;
         }
-        session.unopened_request = Some((sequence, class));
+        session.unopened_request = Some(UnopenedRequest { sequence, class, due_tick: None });
         let due_tick_count = (now - self.last_tick_time.unwrap_or(now)).div_duration_f64(self.batch_interval) as u64;
         let next_tick = self.next_tick + due_tick_count.saturating_sub(1);
         let is_frontend_late = next_tick > self.next_tick;
@@ -75,7 +80,11 @@ impl ClientSet {
         let address_group = session.address.group;
         let lease_count = self.leases.address_limit.count_leases(address_group);
         let requester = PhaseRequester { session_index, address_group, lease_count };
-        if let Some(phase) = self.phases.place_session(requester, session.phase, next_tick) {
+        // One late request is no reason to move: the delay of a path or a machine makes many late together.
+        let due_tick = find_missed_due_tick(session, &self.phases, self.timing, next_tick);
+        let is_first_delay =
+            !std::mem::replace(&mut session.was_request_late, due_tick.is_some()) && due_tick.is_some();
+        if !is_first_delay && let Some(phase) = self.phases.place_session(requester, session.phase, next_tick) {
             session.missed_batch_count = 0;
             if session.phase.is_none() {
                 session.first_slot_time = now;
@@ -83,6 +92,8 @@ impl ClientSet {
             if session.phase.replace(phase) != Some(phase) || session.deferred_reply_tick.is_some() {
                 self.replies.follow_phase(session, next_tick);
             }
+        } else if due_tick.is_some() {
+            session.unopened_request = Some(UnopenedRequest { sequence, class, due_tick });
         } else {
             self.unscheduled_count += 1;
             let is_miss = !is_frontend_late && next_tick >= self.recovery_end_tick;
@@ -138,4 +149,19 @@ impl ClientSet {
         self.unadmitted_sessions.move_session(session_index, 0);
         session.lease_index.take()
     }
+}
+
+/// Returns the tick of the session's next response, if a request has missed the reserved batch but can still meet that.
+fn find_missed_due_tick(
+    session: &ClientSession,
+    phases: &PhaseTable,
+    timing: ReplyTiming,
+    next_tick: u64,
+) -> Option<NonZeroU64> {
+    let phase = session.phase.filter(|phase| phase.is_reserved && session.deferred_reply_tick.is_none())?;
+    let batch_tick = phases.find_previous_tick(phase, next_tick)?;
+    let has_free_response = timing.period > timing.delay + timing.slack
+        && session.pending.as_ref().is_none_or(|pending| pending.requests.is_empty());
+    let is_timely = next_tick - batch_tick <= timing.delay / LATENESS_DIVISOR;
+    NonZeroU64::new(batch_tick + timing.delay).filter(|_| has_free_response && is_timely)
 }

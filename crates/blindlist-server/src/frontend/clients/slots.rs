@@ -12,7 +12,7 @@ use super::prefetch::{IndexList, prefetch_pending_requests};
 use super::{ClientSet, QueuedRequest};
 use crate::frontend::request_rate::{RateClass, compute_priority};
 use crate::frontend::requests::{DueSlot, PendingRequests, Request, Slot};
-use crate::frontend::session::ClientSession;
+use crate::frontend::session::{ClientSession, UnopenedRequest};
 use crate::frontend::workers::{SlotAnswers, SlotKeys, Workers};
 
 /// The batch ticks in which a frontend reads what its socket has queued during a pause.
@@ -48,20 +48,24 @@ impl ClientSet {
         };
         session.version_number = version.and(NonZeroU64::new(header.version.get()));
         let max_requests = ((self.timing.delay + self.timing.slack) / self.timing.period) as usize + 4;
-        let unopened = session.unopened_request.take_if(|unopened| unopened.0 == sequence);
+        let unopened = session.unopened_request.take_if(|unopened| unopened.sequence == sequence);
         // An overtaken request moves no phase, and waits for the session's next batch.
         let is_reordered = !self.phases.is_tick_past_deadline()
             && session.limiter.accept_reordered_request(now, sequence, self.request_rate);
-        let unopened = unopened.or(is_reordered.then_some((sequence, RateClass::Conforming)));
+        let unopened = unopened.or(is_reordered.then_some(UnopenedRequest {
+            sequence,
+            class: RateClass::Conforming,
+            due_tick: None,
+        }));
         let pending = session.get_or_create_pending(&mut self.buffers);
-        if let Some((_, class)) = unopened {
+        if let Some(UnopenedRequest { class, due_tick, .. }) = unopened {
             if self.phases.is_tick_past_deadline() {
                 // A request that missed its batch would take the batch of this one, and so on for ever.
                 pending.requests.retain(|request| request.due_tick.is_some());
             }
             let last_batch_tick = self.phases.get_last_timely_tick(self.next_tick);
             let request = Request::new(sequence, self.slot_count, last_batch_tick, class != RateClass::Conforming);
-            pending.add_request(request, max_requests);
+            pending.add_request(Request { due_tick: due_tick.map(u64::from), ..request }, max_requests);
         }
         if pending.find_request(sequence).is_none() {
             return;
@@ -82,7 +86,7 @@ impl ClientSet {
             keys,
         });
         *slot = Some(Slot { address, is_served: version.is_some(), keys, answers });
-        // The rest of a request whose first datagrams left with the previous batch.
+        // A request that follows its batch, or the rest of one whose first datagrams left with it.
         if request.due_tick.is_some() && !std::mem::replace(&mut request.is_in_forward_queue, true) {
             self.forward_queue.push_back(QueuedRequest { session_index, sequence });
         }
@@ -224,12 +228,20 @@ impl ClientSet {
     fn forward_request(&mut self, session_index: u32, sequence: u32, batch: &mut Vec<SlotKeys>) -> Option<bool> {
         let session = self.sessions[session_index as usize].as_mut()?;
         let request = session.pending.as_mut()?.find_request(sequence)?;
+        // Without slack, a request that leaves after its batch has so much less time.
+        let due_tick = request.due_tick.filter(|_| self.timing.slack == 0);
+        let late_tick_count = due_tick.map_or(0, |tick| (self.next_tick - 1 + self.timing.delay).saturating_sub(tick));
+        let lateness_ms = u16::try_from(self.batch_interval.as_millis() * u128::from(late_tick_count));
+        let timeout_ms = self.timeout_ms.saturating_sub(lateness_ms.unwrap_or(u16::MAX));
         for slot in request.slots.iter_mut().flatten().filter(|slot| slot.keys.is_some()) {
             if batch.len() == self.batch_slot_count {
                 return Some(false);
             }
-            if let Some(keys) = slot.keys.as_mut().filter(|_| request.uses_spare_capacity) {
-                keys.header.priority = KeyHeader::SPARE_PRIORITY;
+            if let Some(SlotKeys { header, .. }) = &mut slot.keys {
+                header.timeout_ms = timeout_ms.into();
+                if request.uses_spare_capacity {
+                    header.priority = KeyHeader::SPARE_PRIORITY;
+                }
             }
             batch.extend(slot.keys.take());
         }

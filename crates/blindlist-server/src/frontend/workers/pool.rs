@@ -136,6 +136,7 @@ impl Pool {
         }
         for slot in batch {
             if let Some(worker_index) = self.select_worker(health, &slot.header, |_| true) {
+                let deadline = now + Duration::from_millis(slot.header.timeout_ms.get().into());
                 self.queues[worker_index].unsent.push_back(RoutedKeys { slot, deadline, is_repeatable: true });
             }
         }
