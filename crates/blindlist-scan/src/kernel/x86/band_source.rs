@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use blindlist_table::{LEAF_LEVELS, LEAF_ROWS};
 
-use super::prefetch::Region;
+use super::prefetch::{Region, get_region};
 use crate::layout::{GROUP_ROW_COUNT, STRIPE_WIDTH, TOP_LEVEL, Word};
 use crate::overlay::Band;
 use crate::{Overlay, Slice};
@@ -80,7 +80,7 @@ impl BandSource<'_> {
             Self::Overlay(overlay, band) => overlay.get_group(band, group),
             _ => return None,
         };
-        Some((words.as_ptr().cast(), size_of_val(words)))
+        Some(get_region(words))
     }
 
     /// Copies one `stripe` of each of `groups` to `targets`.

@@ -4,11 +4,11 @@ use super::bands::{BandList, BandProducts};
 use super::expand::KeyVector;
 use super::overlay_keys::group_keys_by_overlay;
 use super::plan::Plan;
-use super::prefetch::{LookaheadPrefetch, Prefetch, Region};
+use super::prefetch::{LookaheadPrefetch, Prefetch, Region, get_region};
 use super::rows::multiply_leaf;
 use super::strassen::StrassenProduct;
 use super::sums::Sums;
-use super::tail::{TailBuffer, TailList};
+use super::tail::{TailBuffers, TailList};
 use super::workspace::allocate_vectors;
 use super::{Simd, TILE_VECTOR_COUNT};
 use crate::Slice;
@@ -37,8 +37,8 @@ impl<S: Simd> Kernel for S {
                     for tile_leaves in tile_leaves.chunks(1 << tile_leaves.len().ilog2()) {
                         let words: Vec<&[Word]> = tile_leaves.iter().map(|&leaf| block.slice.get_leaf(leaf)).collect();
                         scan.bands.start_tile(tile_leaves);
-                        scan.expand_tile(tile_leaves, &words);
                         scan.list_next_regions(block.slice, tile_leaves);
+                        scan.expand_tile(tile_leaves, &words);
                         scan.multiply_rows(&words);
                         scan.bands.finish_tile(*self, &mut scan.sums);
                     }
@@ -72,8 +72,8 @@ struct BlockScan<'a, S: Simd> {
     strassen: Option<StrassenProduct<'a, S>>,
     bands: BandProducts<'a, S>,
     tail_list: TailList<'a, S>,
-    /// `[leaf of a tile][tail]`.
-    tail_buffers: Vec<TailBuffer<S>>,
+    /// One for each leaf of a tile.
+    tail_buffers: Vec<TailBuffers<S>>,
     /// The operands of one stripe of the row product, for backends that convert them.
     stripe_buffer: Vec<S::Operand>,
     lookahead: LookaheadPrefetch,
@@ -119,7 +119,7 @@ impl<'a, S: Simd> BlockScan<'a, S> {
                 None
             },
             bands: BandProducts::new(simd, band_list, band_storage),
-            tail_buffers: (0..plan.tile_leaf_count * tail_list.count_tails()).map(|_| TailBuffer::new()).collect(),
+            tail_buffers: (0..plan.tile_leaf_count).map(|_| tail_list.create_buffers()).collect(),
             tail_list,
             stripe_buffer: Vec::new(),
             lookahead: LookaheadPrefetch::default(),
@@ -133,14 +133,18 @@ impl<'a, S: Simd> BlockScan<'a, S> {
         let (first_column, stride) = (plan.column_count(), plan.tile_leaf_count * S::SELECTION_LENGTH);
         let (mut tails, mut tail_buffers) = (Vec::new(), std::mem::take(&mut self.tail_buffers));
         let tail_count = self.tail_list.count_tails();
-        for ((&leaf, &words), buffers) in leaves.iter().zip(words).zip(tail_buffers.chunks_mut(tail_count)) {
+        for ((&leaf, &words), buffers) in leaves.iter().zip(words).zip(&mut tail_buffers) {
             self.tail_list.create_tails(simd, (layout, first_column), (leaf, words), buffers, &mut tails);
         }
         let pass_count = self.key_vectors.len().div_ceil(TILE_VECTOR_COUNT);
         let row_group_count = layout.segments[0].stored_width.div_ceil(STRIPE_WIDTH) * LEAF_GROUP_COUNT;
         let next_leaf = words[0].as_ptr_range().end.cast();
         let mut prefetch = Prefetch::new_spread(next_leaf, size_of_val(words[0]), pass_count * row_group_count);
+        self.lookahead.set_call_count(pass_count);
         for pass in 0..pass_count {
+            if first_column == 0 {
+                self.lookahead.fetch_next();
+            }
             let vectors = pass * TILE_VECTOR_COUNT..self.key_vectors.len().min((pass + 1) * TILE_VECTOR_COUNT);
             let start = if plan.keeps_selections() { vectors.start * stride } else { 0 };
             for (position, tails) in tails.chunks(tail_count).enumerate() {
@@ -193,17 +197,19 @@ impl<'a, S: Simd> BlockScan<'a, S> {
         regions
     }
 
-    /// Chooses what the row product of `leaves` prefetches: the bands that are due, and the next tile's tails.
+    /// Chooses what the tile of `leaves` prefetches: the bands that are due, and the next tile's tails.
     fn list_next_regions(&mut self, slice: &Slice, leaves: &[usize]) {
-        let regions = &mut self.lookahead.regions;
+        let (regions, first_column) = (&mut self.lookahead.regions, self.plan.column_count());
         regions.clear();
-        if self.plan.panel_count > 0 {
-            let next_leaves = leaves[leaves.len() - 1] + 1..slice.spec().leaves().end;
-            for leaf in next_leaves.take(self.plan.tile_leaf_count) {
-                self.tail_list.list_regions(slice, self.plan.column_count(), leaf, regions);
+        for leaf in (leaves[leaves.len() - 1] + 1..slice.spec().leaves().end).take(self.plan.tile_leaf_count) {
+            regions.extend(self.tail_list.iter_dense_nodes(leaf).map(get_region));
+            // Without a row product, the tails prefetch the whole next leaf.
+            if first_column > 0 {
+                let words = first_column * LEAF_GROUP_COUNT..self.layout.inner_node_words().end;
+                regions.push(get_region(&slice.get_leaf(leaf)[words]));
             }
-            self.bands.list_due_regions(regions);
         }
+        self.bands.list_due_regions(regions);
     }
 
     #[inline(always)]

@@ -4,7 +4,7 @@ use std::arch::x86_64::*;
 
 use blindlist_dpf::{LEAF_BLOCK_COUNT, Prg};
 
-use super::prefetch::{CACHE_LINE_SIZE, Prefetch, Region};
+use super::prefetch::{CACHE_LINE_SIZE, Prefetch, Region, get_region};
 use super::{Blocks, Simd, build_array, get_block_index, transpose_bytes};
 use crate::kernel::{Key, get_path_steps};
 
@@ -130,8 +130,7 @@ impl<'a, S: Simd> KeyVector<'a, S> {
     pub fn get_region(&self, leaf: usize) -> Region {
         let TreePath { storage, level_count, leaf: previous_leaf } = &self.path;
         let first_level = level_count - get_path_steps(*level_count, *previous_leaf, leaf).count();
-        let blocks = &storage[2 * first_level..];
-        (blocks.as_ptr().cast(), size_of_val(blocks))
+        get_region(&storage[2 * first_level..])
     }
 
     /// Writes the selection of the rows of `leaf` to `selection`, and those of its Merkle levels to `folded`, where a

@@ -7,6 +7,11 @@ pub(super) const CACHE_LINE_SIZE: usize = 64;
 /// A start address and a size.
 pub(super) type Region = (*const u8, usize);
 
+#[inline(always)]
+pub(super) fn get_region<T>(elements: &[T]) -> Region {
+    (elements.as_ptr().cast(), size_of_val(elements))
+}
+
 /// Memory that the innermost loop fetches: `stride` bytes, at most a cache line, for each group.
 #[derive(Clone, Copy)]
 pub(super) struct Prefetch {
@@ -93,7 +98,7 @@ impl<'a> PrefetchQueue<'a> {
     }
 }
 
-/// Memory that is read after the row product, and fetched a few cache lines at a time during it.
+/// Memory that is read after a tile, and fetched a few cache lines at a time during its largest product.
 #[derive(Default)]
 pub(super) struct LookaheadPrefetch {
     /// They are fetched from the last to the first.

@@ -2,7 +2,7 @@
 
 use super::multiply::Multiplication;
 use super::plan::Plan;
-use super::prefetch::{LookaheadPrefetch, Prefetch, PrefetchQueue};
+use super::prefetch::{LookaheadPrefetch, Prefetch, PrefetchQueue, get_region};
 use super::sums::StripeSums;
 use super::{Simd, TILE_VECTOR_COUNT};
 use crate::layout::{LEAF_GROUP_COUNT, STRIPE_WIDTH, Word};
@@ -29,10 +29,7 @@ pub(super) fn multiply_leaf<S: Simd>(
     for panel in 0..panel_count {
         let next_sums = &sums[(panel + 1) % panel_count * sum_count..][..sum_count];
         let next_offset = if panel + 1 < panel_count { (panel + 1) * word_count } else { leaf.len() };
-        let regions = [
-            (leaf[next_offset..].as_ptr().cast(), word_count * size_of::<Word>()),
-            (next_sums.as_ptr().cast(), size_of_val(next_sums)),
-        ];
+        let regions = [(leaf[next_offset..].as_ptr().cast(), word_count * size_of::<Word>()), get_region(next_sums)];
         let mut prefetches = PrefetchQueue::new(&regions, call_count, LEAF_GROUP_COUNT);
         for stripe in panel * panel_stripe_count..(panel + 1) * panel_stripe_count {
             let operands =

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use super::plan::Plan;
-use super::prefetch::Region;
+use super::prefetch::{Region, get_region};
 use super::{Simd, get_block_index, transpose_bytes};
 use crate::layout::STRIPE_WIDTH;
 
@@ -49,8 +49,7 @@ impl<'a, S: Simd> Sums<'a, S> {
     /// Returns the memory of the columns of key vector `vector` between those of the row product and `end_column`.
     #[inline(always)]
     pub fn get_tail_region(&self, vector: usize, end_column: usize) -> Region {
-        let sums = &self.tails[vector * self.tail_columns.len()..][..end_column - self.tail_columns.start];
-        (sums.as_ptr().cast(), size_of_val(sums))
+        get_region(&self.tails[vector * self.tail_columns.len()..][..end_column - self.tail_columns.start])
     }
 
     /// As [`Sums::get_tails_mut`], for a stripe from `column` on. Within the row product's, `column` starts a stripe.

@@ -4,11 +4,11 @@ use std::ops::Range;
 
 use super::multiply::Multiplication;
 use super::overlay_keys::OverlayKeys;
-use super::prefetch::{Prefetch, Region};
+use super::prefetch::Prefetch;
 use super::sums::Sums;
 use super::{Simd, TILE_VECTOR_COUNT};
 use crate::layout::{LEAF_GROUP_COUNT, Layout, STRIPE_WIDTH, Segment, TOP_LEVEL, Word};
-use crate::{Overlay, Slice, xor_into};
+use crate::{Overlay, xor_into};
 
 /// The words of a [`Tail`].
 enum TailSource<'a> {
@@ -69,40 +69,43 @@ impl<'a, S: Simd> TailList<'a, S> {
         self.sources.len()
     }
 
-    /// Appends the memory that the tails of `leaf` of `slice` read, from `first_column` on, to `regions`.
-    pub fn list_regions(&self, slice: &Slice, first_column: usize, leaf: usize, regions: &mut Vec<Region>) {
-        let words = &slice.get_leaf(leaf)[first_column * LEAF_GROUP_COUNT..slice.layout().inner_node_words().end];
-        let all_words = self.dense_overlays.iter().map(|overlay| overlay.get_nodes(leaf)).chain([words]);
-        regions.extend(all_words.map(|words| (words.as_ptr().cast(), size_of_val(words))));
+    /// Returns the memory for the tails of one leaf.
+    pub fn create_buffers(&self) -> TailBuffers<S> {
+        TailBuffers { rows: Vec::new(), top: Vec::new(), nodes: vec![Default::default(); self.sources.len()] }
     }
 
-    /// Appends the tails of `leaf`, which has `words`, to `tails`. Each uses one of `buffers`.
+    /// Returns the nodes of `leaf` in each dense overlay.
+    pub fn iter_dense_nodes(&self, leaf: usize) -> impl Iterator<Item = &[Word]> {
+        self.dense_overlays.iter().map(move |overlay| overlay.get_nodes(leaf))
+    }
+
+    /// Appends the tails of `leaf`, which has `words`, to `tails`.
     #[inline(always)]
     pub fn create_tails<'b>(
         &'b self,
         simd: S,
         (layout, first_column): (&'b Layout, usize),
         (leaf, words): (usize, &'b [Word]),
-        buffers: &'b mut [TailBuffer<S>],
+        buffers: &'b mut TailBuffers<S>,
         tails: &mut Vec<Tail<'b, S>>,
     ) {
-        let (start, nodes) = (first_column * LEAF_GROUP_COUNT, layout.inner_node_words());
-        let words = &words[start..if layout.is_wide() { nodes.end } else { layout.leaf_word_count }];
+        let nodes = layout.inner_node_words();
         let segments = &layout.segments[..TOP_LEVEL as usize + usize::from(!layout.is_wide())];
-        for (source, TailBuffer { patched_words, operands }) in self.sources.iter().zip(buffers) {
+        let rows = simd.prepare_operands(&words[first_column * LEAF_GROUP_COUNT..nodes.start], &mut buffers.rows);
+        let top = simd.prepare_operands(if layout.is_wide() { &[] } else { &words[nodes.end..] }, &mut buffers.top);
+        for (source, (patched_words, operands)) in self.sources.iter().zip(&mut buffers.nodes) {
             let (segments, words) = match source {
                 TailSource::Nodes(overlay) => (&segments[1..TOP_LEVEL as usize], overlay.get_nodes(leaf)),
-                TailSource::Leaf(overlays) if overlays.is_empty() => (segments, words),
+                TailSource::Leaf(overlays) if overlays.is_empty() => (segments, &words[nodes.clone()]),
                 TailSource::Leaf(overlays) => {
-                    words.clone_into(patched_words);
+                    words[nodes.clone()].clone_into(patched_words);
                     for overlay in overlays {
-                        let target = patched_words[nodes.start - start..].as_flattened_mut();
-                        xor_into(target, overlay.get_nodes(leaf).as_flattened());
+                        xor_into(patched_words.as_flattened_mut(), overlay.get_nodes(leaf).as_flattened());
                     }
                     (segments, &patched_words[..])
                 }
             };
-            tails.push(Tail { segments, first_column, operands: simd.prepare_operands(words, operands) });
+            tails.push(Tail { segments, first_column, rows, nodes: simd.prepare_operands(words, operands), top });
         }
     }
 
@@ -140,17 +143,12 @@ impl<'a, S: Simd> TailList<'a, S> {
     }
 }
 
-/// The memory of one [`Tail`].
-pub(super) struct TailBuffer<S: Simd> {
-    patched_words: Vec<Word>,
-    /// For backends that convert the words.
-    operands: Vec<S::Operand>,
-}
-
-impl<S: Simd> TailBuffer<S> {
-    pub fn new() -> Self {
-        Self { patched_words: Vec::new(), operands: Vec::new() }
-    }
+/// The memory of the tails of one leaf. Only backends that convert the words use the operands.
+pub(super) struct TailBuffers<S: Simd> {
+    rows: Vec<S::Operand>,
+    top: Vec<S::Operand>,
+    /// For each tail, the sum of the leaf's and the overlays' nodes, and its operands.
+    nodes: Vec<(Vec<Word>, Vec<S::Operand>)>,
 }
 
 /// The words of a leaf that the row product leaves out: the rows from `first_column` on, and the Merkle nodes.
@@ -158,7 +156,10 @@ impl<S: Simd> TailBuffer<S> {
 pub(super) struct Tail<'a, S: Simd> {
     segments: &'a [Segment],
     first_column: usize,
-    operands: &'a [S::Operand],
+    rows: &'a [S::Operand],
+    /// The levels between the rows and the top.
+    nodes: &'a [S::Operand],
+    top: &'a [S::Operand],
 }
 
 impl<S: Simd> Tail<'_, S> {
@@ -175,8 +176,13 @@ impl<S: Simd> Tail<'_, S> {
         simd.run(
             #[inline(always)]
             || {
-                let mut operands = self.operands;
+                let mut operands = self.rows;
                 for segment in self.segments {
+                    match segment.level {
+                        1 => operands = self.nodes,
+                        TOP_LEVEL => operands = self.top,
+                        _ => {}
+                    }
                     let group_count = segment.group_count();
                     let length = group_count * S::DIGIT_COUNT;
                     let (first_column, selections) = match segment.level {
