@@ -91,6 +91,13 @@ struct Gather<S: Simd> {
     stride: usize,
 }
 
+impl<S: Simd> Gather<S> {
+    #[inline(always)]
+    fn get_target_index(&self, vector: usize) -> Option<usize> {
+        self.vectors.contains(&vector).then(|| self.offset + (vector - self.vectors.start) * self.stride)
+    }
+}
+
 /// The state of all band products of one block of keys.
 pub(super) struct BandProducts<'a, S: Simd> {
     products: Vec<BandProduct<'a, S>>,
@@ -167,6 +174,16 @@ impl<'a, S: Simd> BandProducts<'a, S> {
         }
     }
 
+    /// Fetches the incomplete groups that key vector `vector` continues with the leaf at `position` of the tile.
+    #[inline(always)]
+    pub fn prefetch_selections(&self, vector: usize, position: usize) {
+        for gather in self.gathers[position].iter().filter(|gather| gather.is_continuation) {
+            if let Some(index) = gather.get_target_index(vector) {
+                prefetch_line(self.selections.as_ptr().wrapping_add(index).cast());
+            }
+        }
+    }
+
     /// Collects the bits of key vector `vector` from the results of its expansion for the leaf at `position` of the tile.
     #[inline(always)]
     pub fn collect_selection(
@@ -180,10 +197,7 @@ impl<'a, S: Simd> BandProducts<'a, S> {
         let (selection, folded) = (&selection[..S::SELECTION_LENGTH], &folded[..S::SELECTION_LENGTH]);
         let selections = &mut *self.selections;
         for gather in &self.gathers[position] {
-            if !gather.vectors.contains(&vector) {
-                continue;
-            }
-            let index = gather.offset + (vector - gather.vectors.start) * gather.stride;
+            let Some(index) = gather.get_target_index(vector) else { continue };
             let source = if gather.is_folded { folded } else { selection };
             let bits = build_array!([0 1 2 3 4 5 6 7], |term| {
                 // SAFETY: `start_tile` takes each index from one level, and all levels end within `SELECTION_LENGTH`.

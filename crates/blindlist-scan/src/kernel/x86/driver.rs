@@ -165,6 +165,7 @@ impl<'a, S: Simd> BlockScan<'a, S> {
                     let regions = self.list_evicted_regions(vector, leaves, position);
                     let selection = &mut self.selections[start + index * stride..];
                     let folded = &mut self.folded[index * S::SELECTION_LENGTH..];
+                    self.bands.prefetch_selections(vector, position);
                     self.key_vectors[vector].expand_leaf(simd, leaves[position], selection, folded, regions);
                     self.bands.collect_selection(simd, vector, position, selection, folded);
                 }
