@@ -25,10 +25,11 @@ impl Buffer {
         }
         // The extra page allows an aligned start. Pages that are never touched use no memory.
         let mapping = MmapMut::map_anon(size + HUGE_PAGE_SIZE)?;
-        // The advice fails where transparent huge pages are unavailable, which costs only speed.
-        #[cfg(target_os = "linux")]
-        let _ = mapping.advise(memmap2::Advice::HugePage);
         let start = mapping.as_ptr().addr().wrapping_neg() % HUGE_PAGE_SIZE;
+        // The advice fails where transparent huge pages are unavailable, which costs only speed. It leaves out a partial
+        // page at the end, which could double the memory of an overlay.
+        #[cfg(target_os = "linux")]
+        let _ = mapping.advise_range(memmap2::Advice::HugePage, start, size - size % HUGE_PAGE_SIZE);
         Ok(Self::Mapped { mapping, range: start..start + size })
     }
 }
