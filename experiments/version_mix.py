@@ -36,7 +36,7 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--worker-cpus", type=int, nargs="+", required=True, help="divided among both workers")
     parser.add_argument("--other-cpus", type=int, nargs="+", required=True)
     parser.add_argument("--base-port", type=int, default=7000)
-    parser.add_argument("--rate", type=float, help="in slots/s [default: a tenth above that of `bench scan`]")
+    parser.add_argument("--rate", type=float, help="in slots/s [default: a quarter above that of `bench scan`]")
     parser.set_defaults(slots=8, workers=1)
     return parser.parse_args()
 
@@ -139,7 +139,7 @@ def measure_updates(experiment: Experiment) -> None:
     for index, binary in enumerate((options.binary, options.other_binary)):
         print(
             f"{binary}: {before[index]}, {during[index]} and {after[index]} keys/s before, during and after "
-            f"({2 * during[index] / (before[index] + after[index]):.1%}); "
+            f"({during[index] / max(before[index], after[index]):.1%}); "
             f"{idle_sizes[index]} MB before, at most {peaks[index]}, and {sizes[index]} after"
         )
 
@@ -153,7 +153,7 @@ def main() -> None:
         # The lanes of a pool at 16M records, for the smaller updates and the shorter tick.
         lane_bytes = 620_000 * options.records // 16_000_000 * 30 // options.tick_seconds
         arguments = ("--base-port", str(options.base_port), "--set", f"settings.worker_lane_bytes={lane_bytes}")
-        rate = options.rate or 1.1 * experiment.estimate_capacity()
+        rate = options.rate or 1.25 * experiment.estimate_capacity()
         print(f"{rate:.0f} slots/s")
         try:
             experiment.start_cluster(1.1 * rate, *arguments)
