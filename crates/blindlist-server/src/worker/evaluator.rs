@@ -84,7 +84,6 @@ impl Evaluator {
     pub fn new(
         link_profile: &LinkProfile,
         settings: &OperatorSettings,
-        layout: BatchLayout,
         specs: Vec<SliceSpec>,
         options: WorkerOptions,
         executor: Arc<dyn Executor>,
@@ -99,7 +98,6 @@ impl Evaluator {
             is_busy: false,
             load: LoadControl::new(
                 settings,
-                layout.slot_count,
                 format.stripe_count.into(),
                 options.backend.get_block_key_count(&specs[0].coding()),
             ),

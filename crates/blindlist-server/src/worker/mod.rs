@@ -50,7 +50,7 @@ use crate::keys::{KeyStatus, NodeKeys};
 use crate::operator_links::{OperatorLinks, Peer, list_batch_links};
 use crate::peer_errors::MalformedFrame;
 use crate::peer_traffic::{PeerTraffic, list_peer_traffic};
-use crate::{Resources, StartError, create_batch_layout, list_slice_specs};
+use crate::{Resources, StartError, list_slice_specs};
 
 /// How a worker scans.
 pub struct WorkerOptions {
@@ -124,7 +124,6 @@ impl Worker {
         let settings = &config.get_cell_settings()?;
         let (_, worker_index) = config.get_cell()?;
         let control_shape = ControlShapes::new(settings)?.worker_to_store;
-        let layout = create_batch_layout(link_profile, settings)?;
         let formats = TableFormats::new(options.backend, Arc::clone(&trust), settings, worker_index);
         let specs = list_slice_specs(formats.get_max_layout(), settings, worker_index)?;
         let operations = Arc::default();
@@ -143,7 +142,7 @@ impl Worker {
                 get_turn_position(config)?,
                 now.time,
             ),
-            evaluator: Evaluator::new(link_profile, settings, layout, specs, options, resources.compute_executor)?,
+            evaluator: Evaluator::new(link_profile, settings, specs, options, resources.compute_executor)?,
             malformed_frame_count: 0,
         };
         worker.update_cell(config, now.time)?;

@@ -3,6 +3,7 @@
 mod admission;
 mod adoption;
 mod cluster;
+mod coded_load;
 mod conflicting_versions;
 mod directories;
 mod downloads;

@@ -23,10 +23,11 @@ const WEIGHT_AVERAGING_TIME: Duration = Duration::from_millis(150);
 /// A full rotation of a pool has the fewest blocks of keys that take this fraction of `reply_timeout`. More blocks are
 /// no faster per key, and would take time from the queue, which absorbs changes of the speed.
 const ROTATION_FRACTION: f64 = 0.2;
+/// The same for the vectors of a coded worker. A key then waits through several admissions, so that workers whose
+/// rotations start at different times drop nearly the same keys (journal/bug-3540-coded-cells-collapse.md).
+const CODED_ROTATION_FRACTION: f64 = 0.15;
 /// A pool's worker has two batches if a block for each takes at most this fraction of `reply_timeout`.
 const MAX_OVERLAP_FRACTION: f64 = 0.55;
-/// The least limit of a worker in a coded cell, whose keys no other worker can take.
-const MIN_CODED_ACTIVE_LIMIT: usize = 512;
 /// A longer gap between two calls is a pause of the process, which says nothing about the speed afterwards.
 const MAX_TICKS_PER_SAMPLE: u32 = 4;
 /// A step whose time differs from the expected one by this factor, and by the error of its measurement, shows a new speed.
@@ -38,12 +39,12 @@ const SPEED_CHANGE_DECAY: f64 = 0.25;
 /// A step that takes this many ticks more than twice its expected time has stalled.
 const STALL_TICK_COUNT: u32 = 3;
 
-/// How the keys of a rotation are limited, besides by the timeout.
+/// The unit of a rotation's keys. The keys that exceed a rotation wait, so that its duration does not follow the load.
 enum RotationSize {
-    /// A pool's worker scans whole blocks of keys of this size, and queues the other keys.
+    /// A pool's worker scans whole blocks of keys of this size.
     Blocks(usize),
-    /// A coded worker gets every key of its cell, and must not drop any of them after a short delay.
-    AtLeast(usize),
+    /// A coded worker scans whole vectors of keys, since a block can take longer than its timeout.
+    Vectors,
 }
 
 pub(super) struct LoadControl {
@@ -75,12 +76,7 @@ pub(super) struct LoadControl {
 }
 
 impl LoadControl {
-    pub fn new(
-        settings: &OperatorSettings,
-        link_slot_count: usize,
-        stripe_count: usize,
-        block_key_count: usize,
-    ) -> Self {
+    pub fn new(settings: &OperatorSettings, stripe_count: usize, block_key_count: usize) -> Self {
         let (assignment, tick_interval, reply_timeout) =
             (settings.get_assignment(), settings.batch_interval(), settings.reply_timeout());
         let slice_count = assignment.get_slice_indices(0).len();
@@ -94,7 +90,7 @@ impl LoadControl {
             rotation_size: if assignment.is_pool() {
                 RotationSize::Blocks(stripe_count * block_key_count)
             } else {
-                RotationSize::AtLeast((4 * settings.groups_per_cell * link_slot_count).max(MIN_CODED_ACTIVE_LIMIT))
+                RotationSize::Vectors
             },
             slice_count,
             stripe_count,
@@ -217,11 +213,10 @@ impl LoadControl {
     /// Returns the number of batches, and the keys of each when it is full.
     fn choose_batches(&self) -> (usize, usize) {
         let max_count = self.speed.estimate_key_count(self.max_rotation_time);
-        let block_key_count = match self.rotation_size {
-            RotationSize::Blocks(block_key_count) => block_key_count,
-            RotationSize::AtLeast(count) => return (1, max_count.max(count)),
-        };
         let count_keys = |fraction: f64| self.speed.estimate_key_count(self.reply_timeout.mul_f64(fraction));
+        let RotationSize::Blocks(block_key_count) = self.rotation_size else {
+            return (1, count_keys(CODED_ROTATION_FRACTION).max(1).next_multiple_of(CHUNK_KEY_COUNT));
+        };
         let count_block_keys = |fraction| count_keys(fraction).max(1).next_multiple_of(block_key_count);
         if count_keys(MAX_OVERLAP_FRACTION / 2.0) >= block_key_count {
             return (2, count_block_keys(ROTATION_FRACTION / 2.0));

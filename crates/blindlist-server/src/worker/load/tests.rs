@@ -44,7 +44,7 @@ impl ModelWorker {
         Self {
             speed,
             block_cost,
-            load: LoadControl::new(&settings, 0, 1, BLOCK_KEY_COUNT),
+            load: LoadControl::new(&settings, 1, BLOCK_KEY_COUNT),
             weights: [1; FEEDBACK_DELAY_STEPS].into(),
             waiting: VecDeque::new(),
             arrival_fraction: 0.0,
