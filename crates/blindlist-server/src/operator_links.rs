@@ -20,6 +20,9 @@ use crate::create_batch_layout;
 
 /// The batch ticks without a datagram after which a worker or a frontend takes the other to be silent.
 pub(crate) const MAX_SILENT_TICKS: u32 = 3;
+/// How often in a tick a node wakes for frequent datagrams, which affect only what later ticks send. A wake-up costs more
+/// CPU time than a datagram does (journal/bug-3541-cpu-time-of-coded-profiles.md).
+pub(crate) const RECEIVES_PER_TICK: u32 = 8;
 
 /// A link between a frontend and a worker, as one of them sees it.
 #[derive(Clone)]
@@ -127,13 +130,15 @@ impl OperatorLinks {
         let [control_schedule, batch_schedule] = [control_interval, batch_interval]
             .map(|interval| Schedule::with_random_phase(now.time, interval, &mut *random));
         let pacing_interval = settings.get_pacing_interval();
+        // It uses keys only at its tick. One receive between two ticks halves what the tick has to drain.
+        let is_coded_worker = config.node.role == Role::Worker && !settings.get_assignment().is_pool();
         let (identity, authorizer) = (secret.create_identity(), Arc::new(trust.clone()));
         Ok(Self {
             peers: PeerLinks::new(config.node.into(), identity, trust.get_prologue(), authorizer, random, 0, stores),
             control_schedule,
             batch_schedule,
             batch_timers: LinkTimers::new(batch_interval),
-            coalescing_interval: (pacing_interval / 8).max(batch_interval / 50),
+            coalescing_interval: batch_interval / if is_coded_worker { 2 } else { RECEIVES_PER_TICK },
             peer_indices: BTreeMap::new(),
             own_index: config.node.index as usize,
             pacing_interval,
