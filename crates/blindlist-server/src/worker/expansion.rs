@@ -1,7 +1,7 @@
 //! Derives a version from the cell patch that a pool's worker has downloaded.
 //!
-//! Beside the overlays, this takes the raw differences of one sub-table of one stripe at a time. Each is checked against
-//! its root before the next is expanded, so a false patch takes no more memory than that.
+//! Beside the overlays, this takes 24 bytes for each changed cell, and the raw differences of one sub-table of one stripe
+//! at a time. Each is checked against its root before the next is expanded, so a false patch takes no more than that.
 
 use std::sync::Arc;
 

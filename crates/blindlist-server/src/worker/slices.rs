@@ -262,7 +262,9 @@ impl SliceSet {
     }
 
     fn set_target(&mut self, now: Time, is_patch: bool, name: Option<ObjectName>) {
-        let get_max_size = || MAX_PATCH_COUNT * self.maintenance.writer.files.formats.get_max_patch_size();
+        // A cell patch names each cell once, however many versions it spans.
+        let patch_count = if matches!(name, Some(ObjectName::CellPatch { .. })) { 1 } else { MAX_PATCH_COUNT };
+        let get_max_size = || patch_count * self.maintenance.writer.files.formats.get_max_patch_size();
         let transfer = if is_patch { &mut self.patch_transfer } else { &mut self.slice_transfer };
         if transfer.fetcher.get_name() != name {
             let previous = mem::replace(transfer, Transfer { fetcher: Fetcher::default(), last_progress: now });

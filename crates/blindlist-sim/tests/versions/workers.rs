@@ -230,6 +230,34 @@ fn patch_ends_where_medium_versions_add_up_to_a_large_change() {
     assert_eq!(Vec::from_iter(large_versions.iter().map(|version| version.number)), [5, 9]);
 }
 
+/// One lane needs over half of the freshness bound for the XOR patches of each update, and under a fifth for its cells.
+#[test]
+fn vote_waits_for_a_patch_only_while_the_worker_may_need_its_xor_form() {
+    let mut spec = create_spec();
+    (spec.settings.pool_workers, spec.settings.data_shards, spec.settings.parity_shards) = (1, 1, 0);
+    (spec.settings.worker_lane_bytes, spec.generation.freshness_ms) = (2000, 10_000);
+    let mut cluster = Cluster::start(&spec, 11);
+    let worker = add_worker(&mut cluster, 0);
+    for (index, (is_cell_patch, expected)) in (1..).zip([(true, false), (false, true), (true, false)]) {
+        let newest = cluster.publish_versions(1);
+        cluster.wait_for_stores(&A, newest);
+        let [base, target] = [newest - 1, newest].map(|number| cluster.get_manifest(A[0], number).compute_id());
+        let name = match is_cell_patch {
+            true => ObjectName::CellPatch { base, target },
+            false => ObjectName::SlicePatches { base, target },
+        };
+        (0..A.len()).for_each(|store_index| drop(cluster.download_object(worker, store_index, name)));
+        report_versions(&mut cluster, worker, &[target]);
+        cluster.run_for(SECOND);
+        cluster.submit_changes(PUBLISHER, create_upserts(1000 * index..1000 * index + 400, "large"));
+        let is_saved = cluster.run_until(3 * SECOND, |cluster| cluster.get_newest_number() > newest);
+        assert_eq!(!is_saved, expected, "index={index}");
+        let staged = cluster.get_message::<SliceAssignment>(worker, 0).unwrap().staged;
+        report_versions(&mut cluster, worker, &[target, staged.unwrap_or(target)]);
+        cluster.wait_for_outcome(PUBLISHER).unwrap();
+    }
+}
+
 #[test]
 fn store_frees_large_diffs_and_a_replaced_table_that_no_worker_needs() {
     let mut spec = create_spec();
