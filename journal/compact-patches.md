@@ -13,7 +13,7 @@ Where the bytes of 300,000 additions go (`bench_patches`, 15.2M records with 200
 | XOR patches: 490,000 rows in each of four stripes, mostly zeros | 573 |
 | XOR patches: 6.8M Merkle nodes, which do not compress | 243 |
 | Both after LZ4, by the time that they take the lanes | about 400 |
-| The cell patch: 300,000 records and 209,000 moves | 74.3 |
+| The cell patch: 300,000 records and 210,000 moves | 74.3 |
 
 The lanes took about 21 of the 23 s of one update in the runs below, and the CPUs the rest. An update is saved sooner than the lanes carry it, so the second waited 43 s, and the vote for the third waited for the first.
 
@@ -42,7 +42,7 @@ Patches to an older version stay XOR patches: they would need the removed record
 
 ## Measurements
 
-All are from five CPUs of a shared Zen 5 machine, with a load average of 35 to 90 on its 32.
+All are from five CPUs of a shared Zen 5 machine, whose 32 CPUs had load averages of 35 to 93.
 
 **Processes** (`experiments/update_rollout.py`): 2M records, updates of 37,500, and an eighth of the 6.2 MB/s lanes for both builds. Transfers take as long as at full size, and computations an eighth.
 Three runs each, alternately, with 0.1 to 1.0 CPU seconds of steal time. No answer was wrong, and no slot late, refused or lost. The workers had almost no load.

@@ -41,7 +41,7 @@ def test_upgrade():
     )
     cluster.launch_nodes("--timeout", 120, command="cluster up")
     filter_source = cluster.filter_directory if any(cluster.filter_directory.glob("*")) else None
-    cluster.filter_source = filter_source
+    cluster.filter_source = filter_source  # type: ignore[attr-defined]
     load = LookupCluster.start_load(
         cluster,
         f"--clients {CLIENT_COUNT} --records {RECORD_COUNT} --rate 20 --listed-share 0.1 --duration-ms 7000000 --link-threads 1 --submit-threads 1",
