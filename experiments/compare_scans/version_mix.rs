@@ -5,7 +5,7 @@
 //!
 //! A mix such as `900+600L+36Ls` has the keys of each version in a stripe, and its overlays: `s` for 750 changes, and `L`
 //! for 300,000. Versions share the overlays that have the same letter at the same position. As in a worker of eight
-//! threads, each thread has 512 leaves. `STRIPE_COUNT=1` scans whole records, and `DATA_SHARDS=13` a coded slice.
+//! threads, each thread has 512 leaves, or `LEAF_COUNT`. `STRIPE_COUNT=1` scans whole records, and `DATA_SHARDS=13` a coded slice.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -22,6 +22,10 @@ type Scan = Box<dyn Fn(&[u8], &Mix) -> (Vec<u8>, f64)>;
 unsafe extern "C" {
     /// The CPU time of the process in microseconds.
     safe fn clock() -> i64;
+}
+
+fn read_count(variable: &str, default: usize) -> usize {
+    std::env::var(variable).map_or(default, |count| count.parse().unwrap())
 }
 
 /// Returns the body of a patch that changes one record in each of `row_count` rows.
@@ -48,9 +52,9 @@ macro_rules! list_versions {
     ($($name:ident)*) => {[$((stringify!($name), (|geometry, thread_count, mixes| {
         use $name::*;
         let backend = std::env::var("BACKEND").map_or(Backend::detect(), |name| name.parse().unwrap());
-        let read_count = |name, default| std::env::var(name).map_or(default, |count| count.parse().unwrap());
-        let stripe = Stripe::new(read_count("STRIPE_COUNT", 4), 0);
-        let coding = Coding::new(geometry, read_count("DATA_SHARDS", 1).into(), 0, 4 / thread_count.min(2)).unwrap();
+        let stripe = Stripe::new(read_count("STRIPE_COUNT", 4) as u8, 0);
+        let range_count = 2048 / read_count("LEAF_COUNT", 512) / thread_count.min(2);
+        let coding = Coding::new(geometry, read_count("DATA_SHARDS", 1), 0, range_count).unwrap();
         let spec = coding.with_stripe(stripe).get_slice_spec(0);
         let empty_diff = TableDiff { stripes: vec![Default::default(); 4], ..Default::default() };
         let header = &encode_slice_patch(&empty_diff, &spec)[..20];
@@ -126,7 +130,7 @@ fn main() {
             for scan in order {
                 let (answers, seconds) = scans[scan](&keys, &mixes[mix]);
                 assert!(*expected.get_or_insert_with(|| answers.clone()) == answers, "the answers differ");
-                times[mix][scan] = 1e9 * seconds / (512 * thread_count * key_count) as f64;
+                times[mix][scan] = 1e9 * seconds / (read_count("LEAF_COUNT", 512) * thread_count * key_count) as f64;
             }
         }
         rounds.push(times);

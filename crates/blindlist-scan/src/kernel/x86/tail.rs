@@ -98,8 +98,14 @@ impl<'a, S: Simd> TailList<'a, S> {
                 TailSource::Nodes(overlay) => (&segments[1..TOP_LEVEL as usize], overlay.get_nodes(leaf)),
                 TailSource::Leaf(overlays) if overlays.is_empty() => (segments, &words[nodes.clone()]),
                 TailSource::Leaf(overlays) => {
-                    words[nodes.clone()].clone_into(patched_words);
-                    for overlay in overlays {
+                    // In one loop, the cache misses of both terms overlap.
+                    patched_words.resize(nodes.len(), Word::default());
+                    let terms =
+                        words[nodes.clone()].as_flattened().iter().zip(overlays[0].get_nodes(leaf).as_flattened());
+                    for (sum, (own, difference)) in patched_words.as_flattened_mut().iter_mut().zip(terms) {
+                        *sum = own ^ difference;
+                    }
+                    for overlay in &overlays[1..] {
                         xor_into(patched_words.as_flattened_mut(), overlay.get_nodes(leaf).as_flattened());
                     }
                     (segments, &patched_words[..])
