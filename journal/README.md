@@ -16,6 +16,7 @@ A bug file is listed under the decision that it concerns, or under the one that 
 - [Three key vectors, and the table as streams](scan-streams.md)
 - [The scan on all cores](scan-all-cores.md)
 - [One table for all versions](scan-overlays.md)
+- [The phases of a scan with several versions](scan-phases.md)
 - [Stored sums](stored-sums.md)
 - [Batch size against wait](batch-size.md)
 

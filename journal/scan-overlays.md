@@ -47,7 +47,7 @@ at about the first update, and did not recover. `bench scan --changes 750` seeme
 **Result.** The loss is real and belongs to the scan. Each version in use pads its keys to vectors of 64 in every
 stripe, and its overlay has a cost for each leaf even with one key. Below the capacity a stripe's batch has only a few hundred
 keys, so 0.7% of the sessions on another version cost up to 19%. With full batches a second version costs 8 to 10%.
-**It is not fixed:** the one attempt raised no capacity. `bench scan` hides the padding, since its runs are whole vectors.
+The one attempt here raised no capacity; [scan-phases](scan-phases.md) has since removed the padding. `bench scan` hides the padding, since its runs are whole vectors.
 
 **The fleet's samples.** The fall began at 145 to 150 s, before the first update and before new sessions joined. That is
 one tick after the first sessions received a renewal with the same content, and so when their first keys used it. From
