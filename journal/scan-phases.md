@@ -113,7 +113,7 @@ So the loss with several versions was padding and cache misses, not arithmetic. 
 
 ## What stands in the way
 
-1. **The changed rows.** 146 cells of 72 bytes are 3.5% of a scan at the issue rate, for each large step between a key's version and the table. A separate pass over a second table costs less only from about 700 such keys on.
+1. **The changed rows.** 146 cells of 72 bytes are 3.5% of a scan at the issue rate, for each large step between a key's version and the table. Two passes over two tables, with half of the keys each, would cost about the same (row `832`).
 2. **A large overlay's fixed cost,** 2 to 4% of a full block: 45 KB for each leaf come from memory, and the row product evicts them from the L2 cache between their prefetch and their use.
    Adding the nodes inside the row product could hide about 1%. It is not built, since the like attempt with the selections lost.
 3. **One version** has at most 14% to gain with one Strassen level, and over half of that is in the row product.

@@ -74,6 +74,7 @@ pub(crate) struct Layout {
     /// Padded so that every leaf starts on a cache line.
     pub leaf_word_count: usize,
     /// From this column on, which starts a stripe or ends the row, all rows of a leaf's top segment are equal.
+    #[cfg_attr(not(target_arch = "x86_64"), expect(dead_code, reason = "the portable kernel multiplies every row"))]
     pub ancestor_column: usize,
 }
 
