@@ -121,16 +121,15 @@ impl Sources<'_> {
             entry.statements.is_approved |= value.is_some() && !options.hold_popular_sites;
             let is_unchanged = || self.get_record(hash) == value.as_ref().map(|value| value.to_record(hash));
             match options.mode {
+                ManualMode::Update if value.is_some() && indicators.has_record(hash) => {
+                    entry.statements.apply_indicators(hash, &indicators, Some(Origin::Update), expiry_time);
+                }
+                // The versions have no record for an entry that another row lists, although they may list it too.
+                ManualMode::Update if value.is_some() => entry.statements.apply_update(value, expiry_time, has_feeds),
                 ManualMode::Update => {
-                    let is_indicated = value.is_some() && indicators.has_record(hash);
-                    entry.statements.apply_indicators(
-                        hash,
-                        &indicators,
-                        is_indicated.then_some(Origin::Update),
-                        expiry_time,
-                    );
-                    if !is_indicated && superseded_hashes.binary_search(hash).is_err() {
-                        entry.statements.apply_update(value, expiry_time, has_feeds);
+                    entry.statements.apply_indicators(hash, &indicators, None, None);
+                    if superseded_hashes.binary_search(hash).is_err() {
+                        entry.statements.apply_update(None, expiry_time, has_feeds);
                     }
                 }
                 ManualMode::ReplaceWithExport if is_unchanged() => entry.statements.apply_unchanged_export(),

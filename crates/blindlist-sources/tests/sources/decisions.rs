@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use blindlist_feed::ImportMode;
 use blindlist_sources::{AuditEvent, AuditNote, EditContext, Failure, ManualMode, ManualOptions};
 
 use crate::harness::{Publisher, create_options, format_hosts};
@@ -275,6 +276,20 @@ fn indicator_returns_after_an_expiring_delete() {
     let publisher = Publisher::new();
     publish_indicator(&publisher, "a", "a.example", create_validity(DAY * 3));
     publish_for_days(&publisher, "op,url\ndelete,a.example\n", 1);
+    publisher.advance_clock(DAY);
+    publisher.expect_list("a.example\n");
+}
+
+#[test]
+fn indicator_outlasts_an_expiring_update_that_has_its_next_version_and_a_plain_row() {
+    let publisher = Publisher::new();
+    publish_indicator(&publisher, "a", "a.example", serde_json::json!({}));
+    let pattern = "[domain-name:value = 'a.example']";
+    let version =
+        serde_json::json!({"type": "indicator", "id": "a", "pattern": pattern, "modified": "2026-01-01T00:00:00Z"});
+    let import = publisher.import_files(&[version.to_string(), "a.example\n".into()], ImportMode::Update).unwrap();
+    let options = ManualOptions { lifetime_seconds: Some(1), ..create_options(ManualMode::Update) };
+    publisher.edit_list(move |sources| Ok(sources.publish_manually(import.into(), &options)?.0)).unwrap();
     publisher.advance_clock(DAY);
     publisher.expect_list("a.example\n");
 }

@@ -209,7 +209,7 @@ impl Publisher {
     }
 
     /// Imports `files` at the time of the publisher's clock.
-    fn import_files(&self, files: &[impl AsRef<[u8]>], mode: ImportMode) -> Result<Import, ImportError> {
+    pub fn import_files(&self, files: &[impl AsRef<[u8]>], mode: ImportMode) -> Result<Import, ImportError> {
         let now = UNIX_EPOCH + Duration::from_secs(self.writer.read_unix_seconds());
         let options = ImportOptions { now, ..ImportOptions::new(mode, u32::MAX.into()) };
         import_readers(files.iter().map(|file| ("list.txt", file.as_ref())), &options, &|_| {})
