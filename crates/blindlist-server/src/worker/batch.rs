@@ -74,6 +74,22 @@ struct VersionRun {
     key_buffer: Vec<u8>,
 }
 
+/// The queries of a batch for each stripe.
+#[derive(Default)]
+pub(super) struct StripeCounts([usize; BOTH_STRIPE_COUNTS as usize]);
+
+impl StripeCounts {
+    /// Counts another query if it fits `max_count` keys, to which the padding of each stripe's last vector counts, and
+    /// returns whether it does. With `is_stripe_limit`, only the keys of its stripe count.
+    pub fn reserve_room(&mut self, stripe_index: usize, max_count: usize, is_stripe_limit: bool) -> bool {
+        let counts = if is_stripe_limit { &self.0[stripe_index..=stripe_index] } else { &self.0 };
+        let padded_count: usize = counts.iter().map(|count| count.next_multiple_of(CHUNK_KEY_COUNT)).sum();
+        let has_room = padded_count < max_count || !self.0[stripe_index].is_multiple_of(CHUNK_KEY_COUNT);
+        self.0[stripe_index] += usize::from(has_room);
+        has_room
+    }
+}
+
 #[derive(Default)]
 pub(super) struct Batch {
     /// None is empty.
@@ -86,15 +102,10 @@ impl Batch {
         self.runs.iter().map(|run| run.queries.len()).sum()
     }
 
-    /// Returns whether `query` fits `max_count` keys, to which the padding of each stripe's last vector counts. With
-    /// `is_stripe_limit`, only the keys of its stripe count.
-    pub fn has_room(&self, query: &Query, max_count: usize, is_stripe_limit: bool) -> bool {
-        let mut counts = [0; BOTH_STRIPE_COUNTS as usize];
-        for run in self.runs.iter().filter(|run| !is_stripe_limit || run.stripe_index == query.stripe_index) {
-            counts[run.stripe_index] += run.queries.len();
-        }
-        let padded_count: usize = counts.iter().map(|count| count.next_multiple_of(CHUNK_KEY_COUNT)).sum();
-        padded_count < max_count || !counts[query.stripe_index].is_multiple_of(CHUNK_KEY_COUNT)
+    pub fn count_stripe_queries(&self) -> StripeCounts {
+        let mut counts = StripeCounts::default();
+        self.runs.iter().for_each(|run| counts.0[run.stripe_index] += run.queries.len());
+        counts
     }
 
     pub fn add_query(&mut self, query: Query, context: &ScanContext) {

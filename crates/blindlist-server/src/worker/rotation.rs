@@ -116,25 +116,27 @@ impl Rotation {
             let queue_time = (deadline - limits.completion_time).saturating_sub(limits.queue_margin);
             free_count + (queue_time.as_secs_f64() * limits.queue_speed) as usize
         };
-        let is_selected =
+        let mut is_selected =
             select_queries(self.waiting.iter().map(|query| (get_deadline(query), query.priority)), count_completions);
-        let mut queries: Vec<_> = std::mem::take(&mut self.waiting).into_iter().zip(is_selected).collect();
-        let unselected = queries.iter_mut().filter(|(_, is_selected)| !is_selected);
+        let unselected = self.waiting.iter_mut().zip(&is_selected).filter(|(_, is_selected)| !**is_selected);
         self.declined.extend(unselected.filter_map(|(query, _)| decline_query(query)));
-        let (mut admitted_count, stripe_count) = (0, limits.stripe_count);
+        let (mut counts, mut admitted_count, stripe_count) = (batch.count_stripe_queries(), 0, limits.stripe_count);
         // An equal share gives each stripe whole blocks of keys. The room that one stripe leaves then goes to the others.
         for is_stripe_limit in [true, false].into_iter().take(stripe_count) {
             let max_count = limits.max_active_count / if is_stripe_limit { stripe_count } else { 1 };
-            for (query, is_selected) in std::mem::take(&mut queries) {
-                if is_selected && admitted_count < free_count && batch.has_room(&query, max_count, is_stripe_limit) {
-                    batch.add_query(query, &self.context);
-                    admitted_count += 1;
-                } else {
-                    queries.push((query, is_selected));
-                }
-            }
+            let mut flags = std::mem::take(&mut is_selected).into_iter();
+            // The queue stays in place, since in overload a new one would cost megabytes of page faults in each step.
+            let admitted = self.waiting.extract_if(.., |query| {
+                let was_selected = flags.next().expect("each waiting query has a flag");
+                let is_admitted = was_selected
+                    && admitted_count < free_count
+                    && counts.reserve_room(query.stripe_index, max_count, is_stripe_limit);
+                admitted_count += usize::from(is_admitted);
+                is_selected.extend((!is_admitted).then_some(was_selected));
+                is_admitted
+            });
+            admitted.for_each(|query| batch.add_query(query, &self.context));
         }
-        self.waiting.extend(queries.into_iter().map(|(query, _)| query));
     }
 
     fn start_step(&mut self, mut batch: Batch, is_overlapped: bool) {
