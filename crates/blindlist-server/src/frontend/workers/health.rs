@@ -18,9 +18,11 @@ const EXCLUSION_TIME: Duration = Duration::from_secs(60);
 const MAX_STALL_TICKS: u32 = 20;
 /// A stalled worker keeps this fraction of its weight, so it gets only the keys that exceed the other workers' links.
 const STALLED_WEIGHT_FACTOR: f64 = 1e-6;
-/// A worker of a pool is late from this value of `missed_probe_count`. One miss may be a lost datagram.
-const LATE_PROBE_COUNT: u8 = 2;
-const MAX_MISSED_PROBE_COUNT: u8 = 3;
+/// What one probe adds to `miss_score`, or takes from it.
+const PROBE_SCORE: u8 = 3;
+/// A worker of a pool is late from this `miss_score`. One miss may be a lost datagram.
+const LATE_MISS_SCORE: u8 = 2 * PROBE_SCORE;
+const MAX_MISS_SCORE: u8 = 3 * PROBE_SCORE;
 
 #[derive(Clone, Default)]
 struct WorkerState {
@@ -35,13 +37,13 @@ struct WorkerState {
     behind_time: Option<Time>,
     excluded_until: Time,
     /// Rises with each probe that only other workers have answered in time, and falls with each that this one has.
-    missed_probe_count: u8,
+    miss_score: u8,
 }
 
 impl WorkerState {
     /// Returns whether the worker delivers nothing in time.
     fn is_late(&self) -> bool {
-        self.missed_probe_count >= LATE_PROBE_COUNT || self.stalled_tick_count >= Some(MAX_STALL_TICKS)
+        self.miss_score >= LATE_MISS_SCORE || self.stalled_tick_count >= Some(MAX_STALL_TICKS)
     }
 }
 
@@ -224,15 +226,16 @@ impl WorkerHealth {
 
     /// Records whether a worker has answered in time a probe that some worker has.
     ///
-    /// A miss does not count if the worker is silent, or was behind within the probe's `timeout`. Its keys have moved for
-    /// that cause already, and the miss would take it out of the pool after its recovery.
+    /// Silence and stalls count by themselves. A miss counts little if the worker was behind within the probe's `timeout`,
+    /// since a slowdown of some seconds would otherwise take it out of the pool after its recovery.
     pub(super) fn record_probe(&mut self, worker_index: usize, is_answered: bool, timeout: Duration) {
-        let is_explained = self.get_responsive_status(worker_index).is_none() || self.was_behind(worker_index, timeout);
-        let worker = &mut self.workers[worker_index];
+        let is_counted = self.get_responsive_status(worker_index).is_some() && !self.is_stalled(worker_index);
+        let miss_score = if self.was_behind(worker_index, timeout) { 1 } else { PROBE_SCORE };
+        let score = &mut self.workers[worker_index].miss_score;
         if is_answered {
-            worker.missed_probe_count = worker.missed_probe_count.saturating_sub(1);
-        } else if !is_explained {
-            worker.missed_probe_count = MAX_MISSED_PROBE_COUNT.min(worker.missed_probe_count + 1);
+            *score = score.saturating_sub(PROBE_SCORE);
+        } else if is_counted {
+            *score = MAX_MISS_SCORE.min(*score + miss_score);
         }
     }
 

@@ -50,6 +50,18 @@ fn worker_with_a_half_or_a_third_of_its_speed_costs_no_slot_at_80_percent() {
     assert_slowdowns_are_hidden(0.8, &[2.0, 3.0], 2);
 }
 
+/// It is always behind, but its steps are too short to count as stalls.
+#[test]
+fn worker_whose_shortest_rotation_exceeds_the_timeout_is_left_out() {
+    let mut pool = start_pool(0.2, 4);
+    pool.parameters.fixed_seconds = 3.5;
+    pool.set_speed(Operator::A, 0, SPEED);
+    pool.run_for(4 * TICK);
+    let outcomes = pool.run_for(4 * TICK);
+    assert_eq!(outcomes.failed_count, 0, "{outcomes:?}");
+    assert_eq!(pool.cluster.get_frontend_report(Operator::A, 0).unusable_workers, [0]);
+}
+
 /// The links of two workers carry 80% of the keys, so a third that stalls must keep the rest.
 #[test]
 fn short_stalls_beside_a_dead_worker_cost_no_slot() {
