@@ -33,6 +33,8 @@ use crate::slots::{FrameSource, SlotTracker};
 use crate::versions::VersionTracker;
 use crate::{Checker, ClientOptions, VerifiedConfig};
 
+/// A multiple of the stripe count. The priorities of so many consecutive sequence numbers cover their range evenly.
+const FIRST_SEQUENCE_COUNT: u64 = 64;
 /// A status for an older request than this, and than twice the deadline, lists no versions.
 const MAX_ROUND_TRIP_TIME: Duration = Duration::from_secs(4);
 /// The wait before the queue's lock is tried again.
@@ -328,8 +330,20 @@ impl Drop for ClientNode {
     }
 }
 
-/// Returns the sequence number of new links. It is random among the stripes, so that a mass reconnection loads all of them.
+/// Returns the sequence number of new links, from which the stripes and the priorities of their slots follow.
+///
+/// With a long tick and stripes, clients that start together would otherwise have the same priority in each tick. An overloaded
+/// operator would then drop their slots at random, and not the same share of each client's.
 fn draw_first_sequence(trust: &Trust, random: &mut dyn Random) -> u32 {
+    if trust.link_profile().has_long_tick() && trust.link_profile().stripe_count > 1 {
+        random.next_below(FIRST_SEQUENCE_COUNT) as u32
+    } else {
+        draw_stripe_offset(trust, random)
+    }
+}
+
+/// Returns a random number of stripes, so that clients that start together load all of them.
+fn draw_stripe_offset(trust: &Trust, random: &mut dyn Random) -> u32 {
     match trust.link_profile().stripe_count {
         1 => 0,
         stripe_count => random.next_below(stripe_count.into()) as u32,

@@ -13,7 +13,7 @@ use blindlist_runtime::Time;
 
 use super::admission::{JoinReason, Mode};
 use super::tick::TickState;
-use super::{ClientNode, draw_first_sequence};
+use super::{ClientNode, draw_stripe_offset};
 use crate::operator_link::OperatorLink;
 
 /// The progress of the choice of a link profile.
@@ -159,7 +159,7 @@ impl ClientNode {
         self.versions.set_trust(Arc::clone(&self.profile_trust));
         // Clients that started together would otherwise all read the same stripe.
         if let Some(&last_send_time) = self.send_times.back() {
-            let skipped_count = draw_first_sequence(&self.profile_trust, &mut *self.random);
+            let skipped_count = draw_stripe_offset(&self.profile_trust, &mut *self.random);
             self.sequence = self.sequence.wrapping_add(skipped_count);
             self.send_times.extend((0..skipped_count).map(|_| last_send_time));
         }

@@ -104,3 +104,24 @@ fn slots_of_ever_new_sessions_displace_no_answer_of_a_nearly_full_group() {
     let outcomes = pool.run_for(3 * TICK);
     assert!(outcomes.failed_count == 0 && outcomes.on_time_count > 4000, "{outcomes:?}");
 }
+
+/// Consecutive priorities are evenly spaced, so a common threshold costs all clients nearly the same number of slots.
+#[test]
+fn overloaded_links_cost_every_client_the_same_share_of_its_slots() {
+    let parameters = PoolParameters { stripe_count: 4, ..PoolParameters::new(&[20_000.0; 3], 0.0125) };
+    let mut pool =
+        Pool::start(PoolParameters { group_count: 2, slots_per_client: 1, fixed_seconds: 0.01, ..parameters }, 7);
+    for (role, index) in [(Role::Frontend, 0), (Role::Frontend, 1), (Role::Worker, 1)] {
+        pool.cluster.world.crash_host(pool.cluster.get_host(Operator::A, role, index), Crash::Kill);
+    }
+    pool.run_for(6 * TICK);
+    let count_refusals = |pool: &Pool| {
+        Vec::from_iter((0..pool.cluster.clients.len()).map(|index| pool.cluster.get_client_status(index).slots.refused))
+    };
+    let before = count_refusals(&pool);
+    pool.run_for(24 * TICK);
+    let mut counts = Vec::from_iter(count_refusals(&pool).iter().zip(before).map(|(after, before)| after - before));
+    counts.sort_unstable();
+    let (low, high) = (counts[counts.len() / 6], counts[counts.len() * 5 / 6]);
+    assert!(low >= 2 && high - low <= 2, "two thirds of the clients lost {low} to {high} of 24 slots");
+}
