@@ -110,7 +110,7 @@ pub struct FrontendReport {
     pub has_answering_workers: bool,
     /// The node indices of the workers that are left out for wrong data.
     pub excluded_workers: Vec<usize>,
-    /// The node indices of the workers that are silent, empty, stalled or left out.
+    /// The node indices of the workers that are silent, empty, late or left out.
     pub unusable_workers: Vec<usize>,
     /// How long before `reply_timeout_ms` the slots became decodable.
     pub deadline_margin: MarginHistogram,
@@ -118,11 +118,11 @@ pub struct FrontendReport {
     pub lane_backlog_bytes: u64,
     /// Slots or probes whose answers disagreed, with too few spares to name the wrong one.
     pub inconsistent_slot_count: u64,
-    /// Keys that went to a second worker of the pool because the first had become unusable.
+    /// Keys that went to a second worker of the pool because the first would not answer them in time.
     pub repeated_key_count: u64,
     /// Requests that were ignored because their session sent more than one in each tick.
     pub over_rate_request_count: u64,
-    /// Requests that found no batch with room within the deadline, as when many arrive late together. Their slots get no refusal.
+    /// Requests that found no batch with room within the deadline, as when many arrive very late together. Their slots get no refusal.
     #[serde(default)]
     pub unscheduled_request_count: u64,
     /// The stores that were heard recently.

@@ -23,6 +23,8 @@ pub(super) struct AdmissionLimits {
     pub max_active_count: usize,
     /// When a query that joins now is expected to be answered.
     pub completion_time: Time,
+    /// A query whose deadline precedes that by at most this time waits on, in case the estimate falls.
+    pub expiry_margin: Duration,
     /// The queries per second that can join later and still be useful.
     pub queue_speed: f64,
     /// What such a query keeps in reserve for errors of `queue_speed` and for the queue of its link.
@@ -90,7 +92,8 @@ impl Rotation {
     pub fn admit_queries(&mut self, arrivals: Vec<Query>, limits: AdmissionLimits) -> usize {
         self.waiting.extend(arrivals);
         let waiting_count = self.waiting.len();
-        let expired = self.waiting.extract_if(.., |query| get_deadline(query) < limits.completion_time);
+        let expired =
+            self.waiting.extract_if(.., |query| get_deadline(query) + limits.expiry_margin < limits.completion_time);
         self.declined.extend(expired.filter_map(|mut query| decline_query(&mut query)));
         let expired_count = waiting_count - self.waiting.len();
         self.waiting.sort_by_key(get_deadline);
@@ -113,6 +116,9 @@ impl Rotation {
     fn fill_batch(&mut self, batch: &mut Batch, limits: AdmissionLimits) {
         let free_count = limits.count_free_keys(batch.count_queries(), self.context.subtables.len());
         let count_completions = |deadline: Time| {
+            if deadline < limits.completion_time {
+                return 0;
+            }
             let queue_time = (deadline - limits.completion_time).saturating_sub(limits.queue_margin);
             free_count + (queue_time.as_secs_f64() * limits.queue_speed) as usize
         };

@@ -66,7 +66,7 @@ fn add_frontend_metrics(metrics: &mut Metrics, report: &FrontendReport) {
     metrics.add_counter("slot_refusals", "The refused slots by reason").set_by_label("reason", refusals);
     metrics.add_counter("over_rate_requests", "Requests that were ignored because their session sends more than one per tick").set_count(report.over_rate_request_count);
     metrics.add_counter("unscheduled_requests", "Requests that found no batch with room within the deadline").set_count(report.unscheduled_request_count);
-    metrics.add_counter("repeated_keys", "Keys that went to a second worker of the pool because the first became unusable").set_count(report.repeated_key_count);
+    metrics.add_counter("repeated_keys", "Keys that went to a second worker of the pool because the first would not answer in time").set_count(report.repeated_key_count);
     metrics.add_counter("client_link_events", "Handshakes and dropped datagrams on the public socket").set_by_label("event", report.client_links.list_events());
 }
 

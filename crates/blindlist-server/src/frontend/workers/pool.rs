@@ -22,6 +22,9 @@ const MAX_BACKLOG_TICKS: usize = 2;
 const REPETITION_TICKS: u32 = 3;
 /// A worker that was behind within this fraction of `reply_timeout` has no room for the keys of another.
 const BEHIND_FRACTION: f64 = 0.25;
+/// No key moves if more workers than this and than a quarter of the pool are behind. They then have a common cause, such
+/// as overload, which the others would share with their keys.
+const MIN_BEHIND_LIMIT: usize = 2;
 
 struct RoutedKeys {
     slot: SlotKeys,
@@ -201,8 +204,6 @@ impl Pool {
     }
 
     /// Repeats the sent keys that a usable worker is not expected to answer in time, as far as other workers have room.
-    ///
-    /// In overload every worker is behind, so nothing is repeated.
     fn offload_keys(
         &mut self,
         now: Time,
@@ -219,7 +220,11 @@ impl Pool {
         };
         let behind_time = self.reply_timeout.mul_f64(BEHIND_FRACTION);
         let has_room = |index| index != worker_index && !health.was_behind(index, behind_time);
-        if (max_time.is_zero() && declined_tags.is_empty()) || !(0..self.queues.len()).any(has_room) {
+        let count_behind = || (0..self.queues.len()).filter(|&index| health.was_behind(index, behind_time)).count();
+        if (max_time.is_zero() && declined_tags.is_empty())
+            || count_behind() > MIN_BEHIND_LIMIT.max(self.queues.len() / 4)
+            || !(0..self.queues.len()).any(has_room)
+        {
             return;
         }
         declined_tags.sort_unstable();

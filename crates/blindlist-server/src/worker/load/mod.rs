@@ -34,8 +34,11 @@ const MAX_TICKS_PER_SAMPLE: u32 = 4;
 const SPEED_CHANGE_FACTOR: f64 = 1.25;
 /// That error, in ticks. The end of a step is seen when the next link sends.
 const STEP_TIME_ERROR_TICKS: f64 = 0.6;
-/// What remains of the earlier samples after such a step. With less, one long step would make queued keys expire.
+/// What remains of the earlier samples after such a step.
 const SPEED_CHANGE_DECAY: f64 = 0.25;
+/// The same after a first and after a further slow step of a pool's worker, which must stop admitting keys while another
+/// can still take them. The first may be a stall that has ended (journal/slow-workers.md).
+const SLOWDOWN_DECAYS: [f64; 2] = [0.15, 0.02];
 /// A step that takes this many ticks more than twice its expected time has stalled.
 const STALL_TICK_COUNT: u32 = 3;
 
@@ -67,6 +70,7 @@ pub(super) struct LoadControl {
     rotating_count: usize,
     /// The busy time since the last completed step.
     pending_time: Duration,
+    was_step_overdue: bool,
     last_time: Time,
     /// The time between the last two calls of `advance_time`.
     elapsed: Duration,
@@ -101,6 +105,7 @@ impl LoadControl {
             active_count: 0,
             rotating_count: 0,
             pending_time: Duration::ZERO,
+            was_step_overdue: false,
             last_time: Time::default(),
             elapsed: Duration::ZERO,
             weight: 0.0,
@@ -138,7 +143,8 @@ impl LoadControl {
     /// Records that one slice was scanned for `key_count` keys.
     pub fn record_step(&mut self, key_count: usize) {
         self.remaining_slice_count -= key_count;
-        self.completed_speed = self.estimate_after_step(key_count);
+        (self.completed_speed, self.was_step_overdue) =
+            (self.estimate_after_step(key_count), self.is_overdue(key_count));
         (self.speed, self.pending_time) = (self.completed_speed, Duration::ZERO);
     }
 
@@ -148,11 +154,18 @@ impl LoadControl {
         let duration = self.pending_time.min(2 * self.max_rotation_time);
         let (mut speed, expected) = (self.completed_speed, self.estimate_step_time(key_count));
         // The past says little about a worker whose speed has changed.
-        if self.is_much_longer(duration.max(expected), duration.min(expected)) {
+        if self.has_queue() && self.is_overdue(key_count) {
+            speed.decay_samples(SLOWDOWN_DECAYS[usize::from(self.was_step_overdue)]);
+        } else if self.is_much_longer(duration.max(expected), duration.min(expected)) {
             speed.decay_samples(SPEED_CHANGE_DECAY);
         }
         speed.record_sample(key_count, 1.0 / self.slice_count as f64, duration);
         speed
+    }
+
+    /// Returns whether the current step has taken much longer than expected for `key_count` keys.
+    fn is_overdue(&self, key_count: usize) -> bool {
+        self.is_much_longer(self.pending_time, self.estimate_step_time(key_count))
     }
 
     fn is_much_longer(&self, duration: Duration, other: Duration) -> bool {
@@ -162,7 +175,7 @@ impl LoadControl {
     /// Runs after the time and the steps are recorded. `active_counts` are the keys of the current step and of all batches.
     pub fn update_weight(&mut self, active_counts: [usize; 2]) {
         [self.active_count, self.rotating_count] = active_counts;
-        let is_overdue = self.is_much_longer(self.pending_time, self.estimate_step_time(self.active_count));
+        let is_overdue = self.is_overdue(self.active_count);
         self.speed = if is_overdue { self.estimate_after_step(self.active_count) } else { self.completed_speed };
         let weight = self.estimate_speed() * (-DELAY_GAIN * self.estimate_backlog().as_secs_f64()).exp();
         self.weight += (weight - self.weight) * self.elapsed.div_duration_f64(self.elapsed + WEIGHT_AVERAGING_TIME);
@@ -198,16 +211,23 @@ impl LoadControl {
     pub fn compute_limits(&self, now: Time) -> AdmissionLimits {
         let (batch_count, max_active_count) = self.choose_batches();
         let rotation_time = self.speed.estimate_duration(self.rotating_count).min(self.max_rotation_time);
-        // The workers of a coded cell must drop the same keys, which only the order of priority ensures.
-        let has_queue = matches!(self.rotation_size, RotationSize::Blocks(_));
+        let completion_time = now + rotation_time + self.tick_interval.min(self.reply_timeout / 4);
+        let has_queue = self.has_queue();
         AdmissionLimits {
             stripe_count: self.stripe_count,
             batch_count,
             max_active_count,
-            completion_time: now + rotation_time + self.tick_interval.min(self.reply_timeout / 4),
+            completion_time,
+            // One long step can double the estimate, and the keys that then seem late may be on time after the next.
+            expiry_margin: if has_queue { rotation_time / 2 } else { Duration::ZERO },
             queue_speed: if has_queue { self.estimate_speed() } else { 0.0 },
             queue_margin: self.tick_interval + 2 * rotation_time / (batch_count * self.slice_count) as u32,
         }
+    }
+
+    /// The workers of a coded cell must drop the same keys, which only the order of priority ensures.
+    fn has_queue(&self) -> bool {
+        matches!(self.rotation_size, RotationSize::Blocks(_))
     }
 
     /// Returns the number of batches, and the keys of each when it is full.
