@@ -148,7 +148,7 @@ check_planted_bug repetition-adds-datagrams blindlist-server/src/frontend/mod.rs
     repeated_keys_change_no_link 'promise: ConstantTraffic'
 
 check_planted_bug keys-never-repeated blindlist-server/src/frontend/workers/pool.rs \
-    '} else if routed.is_repeatable' '} else if false' \
+    'self.queues[worker_index].unsent.push_front(RoutedKeys { is_repeatable: false, ..routed });' 'drop((worker_index, routed));' \
     every_seed_keeps 'Liveness violated'
 check_planted_bug worker-without-version blindlist-server/src/frontend/workers/health.rs \
     'get_usable_status(worker_index).filter(|status| status.held.contains(&version))' 'get_usable_status(worker_index)' \
