@@ -92,8 +92,10 @@ impl Rotation {
     pub fn admit_queries(&mut self, arrivals: Vec<Query>, limits: AdmissionLimits) -> usize {
         self.waiting.extend(arrivals);
         let waiting_count = self.waiting.len();
-        let expired =
-            self.waiting.extract_if(.., |query| get_deadline(query) + limits.expiry_margin < limits.completion_time);
+        // Without a step the estimate cannot fall, and the job would spin on queries that it does not admit.
+        let has_step = !self.steps.is_empty() || self.paused_batch.count_queries() > 0;
+        let margin = if has_step { limits.expiry_margin } else { Duration::ZERO };
+        let expired = self.waiting.extract_if(.., |query| get_deadline(query) + margin < limits.completion_time);
         self.declined.extend(expired.filter_map(|mut query| decline_query(&mut query)));
         let expired_count = waiting_count - self.waiting.len();
         self.waiting.sort_by_key(get_deadline);
