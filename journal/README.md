@@ -42,6 +42,7 @@ A bug file is listed under the decision that it concerns, or under the one that 
   - Bugs: [117](bug-117-worker-foreign-data.md), [706](bug-706-coded-worker-bit-flip.md)
 - [Large updates under load](large-updates.md)
 - [How a worker holds several versions](worker-versions.md)
+  - Bugs: [3510](bug-3510-worker-keeps-memory.md)
 - [Compact patches](compact-patches.md)
 - [A slot that survives the network](located-slots.md)
 - [One or two frontends per client](frontends-per-client.md)

@@ -80,5 +80,5 @@ An idle worker's CPU time rose from 1.6% to 2.9% of a CPU, and that of a store w
 - No run at 16M records has measured these changes.
 - Only new tables are offered. A patch that takes a lane over 300 s, which needs about a million changes with the planned lanes, still waits as a proposal.
 - A small publication still waits behind a new table, for about 300 s with the planned lanes.
-- A worker's memory through large updates is planned, not bounded: each live version has an overlay of its whole difference. It also does not fall afterwards.
+- A worker's memory through large updates was not bounded, and did not fall afterwards. [That is fixed since](worker-versions.md).
 - A worker's warning about its speed assumes the first `max_records`, since it runs before the table is loaded.
