@@ -37,6 +37,8 @@ A bug file is listed under the decision that it concerns, or under the one that 
 - [The pool of whole-table workers](worker-pool.md)
   - Bugs: [503](bug-503-delayed-pool-worker.md), [612](bug-612-paused-worker-costs-slots.md)
 - [The pool near its limit](pool-capacity.md)
+- [Moving a slow worker's keys](slow-workers.md)
+  - Bugs: [3530](bug-3530-dead-worker-counts-as-spare.md), [3531](bug-3531-late-requests-are-dropped.md), [3532](bug-3532-clients-share-priorities.md)
 - [A pool that changes by one machine, and workers without updates](pool-membership.md)
 - [A worker's table through versions, restarts and bit flips](worker-table.md)
   - Bugs: [117](bug-117-worker-foreign-data.md), [706](bug-706-coded-worker-bit-flip.md)

@@ -18,7 +18,7 @@ Each worker holds the whole table, and each key goes to one worker ([docs/protoc
   rotation's keys. Keys per second alone would starve a worker: a small batch is slow per key, which lowers the weight and so the next batch.
 - **Probes go to three workers at once.** Comparing client keys at two workers and asking a third on a mismatch costs the same scans per checked
   worker, and needs a second round. A probe is a random byte string, so it involves no client's data.
-- **Only a worker's silence repeats keys,** never a timeout of one key, which would repeat many without any fault.
+- **Only a worker's silence repeats keys,** never a timeout of one key, which would repeat many without any fault. Workers now also [decline keys](slow-workers.md).
 
 ## In the simulator
 
