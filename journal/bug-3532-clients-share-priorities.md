@@ -9,6 +9,6 @@ The first guess, that the members of a group weight the workers differently abov
 
 **Fix.** With a long tick and stripes, new links start at a random sequence number below 64. The same clients, with whole records and this start, lost 2 to 9 slots, with a standard deviation of 1.1.
 
-**Test.** `pool::load::overloaded_links_cost_every_client_the_same_share_of_its_slots`.
+**Test.** `pool::load::overloaded_links_cost_every_client_the_same_share_of_its_slots`. In one run of the script the agents now lost 5 to 9 slots.
 
 **What remains.** Links with whole records still start at 0. A further random draw changes the clients' phases in every seeded test of the pool, and `pool::zones` then fails its limit, also with the previous servers (369 failed slots; 187 with the new ones).

@@ -61,8 +61,8 @@ Single runs differ by hundreds of slots in the hard cases, since it matters whic
 
 ## Real processes
 
-`experiments/slow_worker.py` gives each of four workers one vCPU of a shared Zen 5 machine, with the portable kernel and 400,000 records. A case has 52,000 to 78,000 slots, and `load` found no wrong answer.
-Other work on the machine moved the pool's scan rate between 2,900 and 5,800 slots/s, so the loads are not known well. The runs are in their order, and the figures are missed slots.
+`experiments/slow_worker.py` gives each of four workers one vCPU of a shared Zen 5 machine, with the portable kernel and 400,000 records. A case has 46,000 to 78,000 slots, and `load` found no wrong answer.
+Other work on the machine moved the pool's scan rate between 1,500 and 5,800 slots/s, so the loads are not known well. The runs are in their order, and the figures are missed slots.
 
 | Build | Slots/s; `bench scan` before | Half | Third | Quarter | Pauses | Busy process | Frontend pauses too | Most steal ticks in a case |
 |---|---|---|---|---|---|---|---|---|
@@ -76,9 +76,12 @@ Other work on the machine moved the pool's scan rate between 2,900 and 5,800 slo
 | Final | 5,200; 4,947 | 3,947 | 3,849 | 14,061 | 20,843 | 16,128 | 9,237 | 342 |
 | dade355c | 5,200; 3,483 | 47,605 | 39,983 | 45,836 | 55,523 | 35,636 | 39,124 | 1,074 |
 | Final | 5,200; 2,885 | 40,669 | 29,607 | 32,310 | 31,365 | 31,850 | 40,505 | 1,108 |
+| Final | 4,200; 1,531 | | 28,026 | 22,342 and 31,172 | | | | 138 |
+| dade355c | 4,200; 2,139 | | 22,043 | 21,782 and 21,667 | | | | 22 |
 
-In the last three runs the pool evaluated fewer keys than clients sent in every case, so they measure overload and compare nothing. In the case with 1,537 it evaluated 3,734 keys/s during the fault.
+In the last five runs the pool evaluated fewer keys than clients sent in every case, so they measure overload and compare nothing. In the case with 1,537 it evaluated 3,734 keys/s during the fault.
 The 74 led to the final estimate. The comparison should be repeated on a quiet machine.
+A pool with a frontend and two workers of dade355c missed no slot at 41% load, with a quarter of the speed and with a busy process. It repeated no key.
 
 **One starved thread of four** costs about its share, since threads steal leaves from each other. Taking one CPU for 100 of every 200 ms left an overloaded worker 84 and 86% of its rate, where 87.5% is the limit.
 A busy process on that CPU left 86 and 72%, where the priorities give 81%.
