@@ -40,4 +40,4 @@ pub use resources::{Resources, StartError, create_batch_layout, create_coding, l
 pub use slice_object::{SliceObject, decompress_part};
 pub use store::{Store, StoreStatus};
 pub use store_clocks::StoreClocks;
-pub use worker::{EvaluatorCounters, Worker, WorkerOptions, WorkerReport, get_overlay_size_limit};
+pub use worker::{EvaluatorCounters, Worker, WorkerOptions, WorkerReport, get_copy_size_limit, get_overlay_size_limit};

@@ -7,6 +7,8 @@ use blindlist_protocol::VersionId;
 
 /// Fewer scanned keys than this, such as the frontends' probes of every version, do not count.
 const KEY_COUNT_UNIT: u64 = 1024;
+/// The same while copies serve the newer versions. The base then waits for its last clients, since moving it gains little.
+const KEY_COUNT_UNIT_WITH_COPIES: u64 = 128;
 
 /// One held version of a table that is saved. The files follow the base, and after a restart the worker reports their
 /// version to the stores as saved.
@@ -16,6 +18,8 @@ pub(super) struct Candidate {
     /// The keys that were scanned since the last selection, once for each slice.
     pub key_count: u64,
     pub has_large_difference: bool,
+    /// Its keys then do not count, since they do not use the base.
+    pub uses_copy: bool,
 }
 
 /// Returns the next base among `candidates`, which are in ascending order, unless `base` stays.
@@ -23,7 +27,9 @@ pub(super) struct Candidate {
 /// Without keys the newest version counts as the median. A `base` that is held never moves back, since clients do not.
 /// It crosses one large difference at a time, which bounds the patch file that a rebase has in memory.
 pub(super) fn select_base(candidates: &[Candidate], base: VersionId, is_base_held: bool) -> Option<VersionId> {
-    let get_use = |candidate: &Candidate| candidate.key_count / KEY_COUNT_UNIT;
+    let has_copies = candidates.iter().any(|candidate| candidate.uses_copy);
+    let unit = if has_copies { KEY_COUNT_UNIT_WITH_COPIES } else { KEY_COUNT_UNIT };
+    let get_use = |candidate: &Candidate| if candidate.uses_copy { 0 } else { candidate.key_count / unit };
     let (total_use, mut later_use) = (candidates.iter().map(get_use).sum::<u64>(), 0);
     let median = candidates.iter().rfind(|candidate| {
         later_use += get_use(candidate);
@@ -58,6 +64,7 @@ mod tests {
                 id: get_id(number),
                 key_count: 10_000 * percent + 100,
                 has_large_difference: number >= first_large,
+                uses_copy: false,
             }));
             let is_base_held = (1..=percents.len() as u64).contains(&base);
             assert_eq!(

@@ -39,6 +39,10 @@ impl Difference {
         self.0.iter().map(|step| &step.overlays[slice_index]).collect()
     }
 
+    pub fn get_memory_size(&self) -> usize {
+        self.0.iter().map(|step| step.memory_size).sum()
+    }
+
     pub fn is_large(&self) -> bool {
         let Some(first) = self.0.first() else { return false };
         let row_count: usize = self.0.iter().flat_map(|step| &step.overlays).map(Overlay::count_rows).sum();

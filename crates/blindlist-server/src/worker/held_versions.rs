@@ -10,6 +10,7 @@ use blindlist_runtime::{Executor, Time};
 
 use super::difference::Difference;
 use super::maintenance::list_tables;
+use super::slice_copies::count_allowed_copies;
 use super::table::{Table, VersionSlices};
 
 /// The live versions and one that is being staged.
@@ -127,7 +128,13 @@ impl HeldVersions {
                 }
             }
         }
-        steps.0.iter().map(|step| step.memory_size).sum()
+        steps.get_memory_size()
+    }
+
+    /// Returns how many slices may have a copy beside the overlays. A second table leaves room for none.
+    pub fn count_allowed_copies(&self) -> usize {
+        let [table] = &list_tables(&self.versions)[..] else { return 0 };
+        count_allowed_copies(&table.format, self.get_overlay_size(true))
     }
 
     pub fn has_room_for_patches(&self) -> bool {

@@ -1,4 +1,4 @@
-//! The background work on a worker's tables, one short job at a time: rebasing, saving and periodic verification.
+//! The background work on a worker's tables, one short job at a time: rebasing, copying, saving and periodic verification.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -8,6 +8,8 @@ use blindlist_runtime::{Executor, Task, Time};
 
 use super::base_selection::{Candidate, select_base};
 use super::file_writer::{FileContents, FileWriter};
+use super::held_versions::drop_in_job;
+use super::slice_copies::{select_slice_to_copy, take_unneeded_copies};
 use super::table::{Table, VersionSlices};
 use super::table_files::compress_slice;
 use super::table_format::TableError;
@@ -57,6 +59,8 @@ pub(super) struct Maintenance {
     /// The versions that become the bases of their tables next.
     rebase_targets: Vec<VersionId>,
     selection_time: Time,
+    /// Whether the last selection has left every base where it is.
+    are_bases_stable: bool,
     /// When the leaf at `scrub_cursor` is due.
     scrub_time: Time,
     /// Counts the leaves of all slices in turn.
@@ -76,6 +80,7 @@ impl Maintenance {
             rebase_time: now + REBASE_INTERVAL.mul_f64(position),
             rebase_targets: Vec::new(),
             selection_time: now,
+            are_bases_stable: false,
             scrub_time: now,
             scrub_cursor: 0,
         }
@@ -95,9 +100,22 @@ impl Maintenance {
     }
 
     /// Starts the most urgent job, unless one is running. `saved` are the saved versions among `held`, in ascending order.
-    pub fn start_job(&mut self, now: Time, held: &[Arc<VersionSlices>], saved: &[Arc<VersionSlices>]) {
+    ///
+    /// The first `copy_limit` slices may have copies. None is created while `is_transferring`, since it would delay the
+    /// next version, which would then outdate it.
+    pub fn start_job(
+        &mut self,
+        now: Time,
+        held: &[Arc<VersionSlices>],
+        saved: &[Arc<VersionSlices>],
+        copy_limit: usize,
+        is_transferring: bool,
+    ) {
         if self.task.is_some() {
             return;
+        }
+        for copy in list_tables(held).iter().flat_map(|table| take_unneeded_copies(table, held, copy_limit)) {
+            drop_in_job(&*self.executor, copy);
         }
         let (is_idle, is_stalled) = (self.writer.is_idle(), self.writer.is_stalled(now));
         let is_held = |save: &Save| held.iter().any(|version| version.has_table(&save.table));
@@ -120,6 +138,12 @@ impl Maintenance {
             self.task = held.iter().find(|version| version.id == id).map(|version| self.spawn_rebase(version));
             return;
         }
+        if let Some(newest) = newest.filter(|_| self.are_bases_stable && !is_transferring)
+            && let Some(slice_index) = select_slice_to_copy(newest, copy_limit)
+        {
+            self.task = Some(self.spawn_copy(newest, slice_index));
+            return;
+        }
         if let Some(newest) = newest.filter(|newest| {
             is_idle && !is_base_outdated && self.save.is_none() && self.is_save_due(now, &newest.table)
         }) {
@@ -137,12 +161,14 @@ impl Maintenance {
                 id: version.id,
                 key_count: version.take_scanned_key_count(),
                 has_large_difference: version.has_large_difference(),
+                uses_copy: version.find_nearer_copy(0).is_some(),
             });
             let base = table.get_base().id;
             select_base(&Vec::from_iter(candidates), base, held.iter().any(|version| version.id == base))
         };
         (self.selection_time, self.rebase_targets) =
             (now, list_tables(saved).iter().filter_map(select_target).collect());
+        self.are_bases_stable = self.rebase_targets.is_empty();
     }
 
     fn cancel_save(&mut self) {
@@ -190,6 +216,19 @@ impl Maintenance {
             let parts = version.rebase_table(stored.is_some()).map_err(|error| Corruption { table, error })?;
             let target = stored.zip(version.table.get_base().manifest);
             Ok(target.map(|(stored, manifest)| FileContents::Patches { stored, manifest, parts }))
+        })
+    }
+
+    fn spawn_copy(&self, version: &Arc<VersionSlices>, slice_index: usize) -> JobTask {
+        let (version, throttle) = (Arc::clone(version), Arc::clone(&self.throttle));
+        Task::spawn(&*self.executor, move || {
+            throttle.wait_for_scan();
+            match version.create_copy(slice_index) {
+                Ok(()) if slice_index == 0 => tracing::info!(version = version.id.number, "copying the version"),
+                Ok(()) => {}
+                Err(error) => tracing::warn!("version {} is scanned with its overlays: {error}", version.id.number),
+            }
+            Ok(None)
         })
     }
 

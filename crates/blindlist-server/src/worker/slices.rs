@@ -198,7 +198,10 @@ impl SliceSet {
             }
         }
         let saved = self.held.as_slice().iter().filter(|version| self.assignments.is_saved(version.id));
-        self.maintenance.start_job(now, self.held.as_slice(), &Vec::from_iter(saved.cloned()));
+        let copy_limit = if self.partial.is_some() { 0 } else { self.held.count_allowed_copies() };
+        let is_transferring = self.build_task.is_some() || self.patch_transfer.fetcher.get_name().is_some();
+        let saved = Vec::from_iter(saved.cloned());
+        self.maintenance.start_job(now, self.held.as_slice(), &saved, copy_limit, is_transferring);
     }
 
     fn is_newest_held(&self) -> bool {

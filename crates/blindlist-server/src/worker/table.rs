@@ -12,6 +12,7 @@ use blindlist_scan::{Overlay, PatchedSlice, Scanner, Slice, SliceSpec, encode_ov
 use blindlist_table::{Node, get_large_row_count};
 
 use super::difference::{Difference, Step};
+use super::slice_copies::SliceCopy;
 use super::table_format::{TableError, TableFormat};
 use super::throttle::Throttle;
 use super::verification::{compute_checksums, verify_leaves, verify_patches};
@@ -36,6 +37,8 @@ impl VersionLabel {
 pub(super) struct Table {
     pub format: TableFormat,
     slices: Vec<RwLock<Slice>>,
+    /// For each slice. A rebase holds this lock while it replaces the slice's differences, those of the versions too.
+    copies: Vec<Mutex<Option<SliceCopy>>>,
     /// For each slice, a checksum of each leaf. It is empty if the Merkle roots can verify the slices.
     checksums: Vec<Mutex<Vec<u64>>>,
     /// The version whose contents `slices` have between rebases.
@@ -80,6 +83,18 @@ impl Table {
 
     pub fn read_slice(&self, slice_index: usize) -> RwLockReadGuard<'_, Slice> {
         self.slices[slice_index].read().expect(LOCK_MESSAGE)
+    }
+
+    pub fn has_copy(&self, slice_index: usize) -> bool {
+        lock(&self.copies[slice_index]).is_some()
+    }
+
+    pub fn take_copy_if(
+        &self,
+        slice_index: usize,
+        predicate: impl FnOnce(&mut SliceCopy) -> bool,
+    ) -> Option<SliceCopy> {
+        lock(&self.copies[slice_index]).take_if(predicate)
     }
 
     /// Checks some `leaves` of a slice against the base's Merkle root, or else their checksums.
@@ -149,8 +164,9 @@ impl VersionSlices {
     pub fn create_table(format: TableFormat, label: VersionLabel, slices: Vec<Slice>) -> Arc<Self> {
         let coded_slices = slices.iter().filter(|_| !format.has_whole_rows);
         let checksums = coded_slices.map(|slice| Mutex::new(compute_checksums(slice, slice.spec().leaves()))).collect();
-        let slices = slices.into_iter().map(RwLock::new).collect();
-        let table = Table { format, slices, checksums, base: Mutex::new(label.clone()), versions: Mutex::default() };
+        let (slices, copies) = slices.into_iter().map(|slice| (RwLock::new(slice), Mutex::default())).unzip();
+        let table =
+            Table { format, slices, copies, checksums, base: Mutex::new(label.clone()), versions: Mutex::default() };
         Arc::new(table).add_version(label, &Difference::default())
     }
 
@@ -202,6 +218,24 @@ impl VersionSlices {
         Ok(self.table.add_version(VersionLabel::new(manifest), &difference))
     }
 
+    /// Gives the slice of this version a copy, which also serves the versions that are nearer to it than to the base.
+    pub fn create_copy(&self, slice_index: usize) -> Result<(), TableError> {
+        let (view, mut patch) = (self.read_slice(slice_index), Vec::new());
+        encode_overlay_patch(&view.slice.spec(), &view.difference.list_overlays(slice_index), &mut patch);
+        let slice = Arc::new(view.slice.with_patch(&patch)?);
+        *lock(&self.table.copies[slice_index]) =
+            Some(SliceCopy { version: self.id, slice, difference: view.difference });
+        Ok(())
+    }
+
+    /// Returns the copy of a slice and the steps from it to this version, if they are smaller than those from the base.
+    pub fn find_nearer_copy(&self, slice_index: usize) -> Option<(Arc<Slice>, Difference)> {
+        let copy = lock(&self.table.copies[slice_index]);
+        let (copy, from_base) = (copy.as_ref()?, lock(&self.differences[slice_index]));
+        let from_copy = from_base.combine(&copy.difference);
+        (from_copy.get_memory_size() < from_base.get_memory_size()).then(|| (Arc::clone(&copy.slice), from_copy))
+    }
+
     /// Makes this version the base of its table. With `needs_patches` it returns the compressed patch of each slice.
     ///
     /// Scans wait only while one slice is patched, by all CPUs if the difference is large. It does not wait for a scan
@@ -217,10 +251,12 @@ impl VersionSlices {
             table.verify_coded_slice(slice_index)?;
             let mut slice = slice.write().expect(LOCK_MESSAGE);
             slice.apply_patches(&[&patch])?;
+            let mut copy = lock(&table.copies[slice_index]);
+            copy.iter_mut().for_each(|copy| copy.difference = copy.difference.combine(&change));
             for (version, difference) in versions.iter().zip(&differences) {
                 lock(&version.differences[slice_index]).clone_from(difference);
             }
-            drop(slice);
+            drop((copy, slice));
             if let Some(checksums) = table.checksums.get(slice_index) {
                 *lock(checksums) = compute_checksums(&table.read_slice(slice_index), spec.leaves());
             }
@@ -255,18 +291,24 @@ impl KeyRun<'_> {
     }
 }
 
-/// Answers the keys of all `runs` in one scan. The versions of a table share their passes.
-pub(super) fn scan_slices(scanner: &Scanner, mut runs: Vec<KeyRun<'_>>) {
-    runs.sort_by_key(KeyRun::get_lock_key);
+/// Answers the keys of all `runs` in one scan. The versions that use the same slice or copy share its pass.
+pub(super) fn scan_slices(scanner: &Scanner, runs: Vec<KeyRun<'_>>) {
+    let mut runs = Vec::from_iter(runs.into_iter().map(|run| (run.version.find_nearer_copy(run.slice_index), run)));
+    runs.sort_by_key(|(copy, run)| (run.get_lock_key(), copy.is_some()));
     let (mut base_slices, mut differences) = (BTreeMap::new(), Vec::new());
-    for run in &runs {
-        base_slices.entry(run.get_lock_key()).or_insert_with(|| run.version.table.read_slice(run.slice_index));
-        differences.push(lock(&run.version.differences[run.slice_index]).clone());
+    for (copy, run) in &runs {
+        differences.push(match copy {
+            Some((_, difference)) => difference.clone(),
+            None => {
+                base_slices.entry(run.get_lock_key()).or_insert_with(|| run.version.table.read_slice(run.slice_index));
+                lock(&run.version.differences[run.slice_index]).clone()
+            }
+        });
     }
-    let scan_runs = runs.iter_mut().zip(&differences).map(|(run, difference)| {
+    let scan_runs = runs.iter_mut().zip(&differences).map(|((copy, run), difference)| {
         run.version.scanned_key_count.fetch_add(run.answers.len() as u64, Ordering::Relaxed);
         blindlist_scan::KeyRun {
-            slice: &base_slices[&run.get_lock_key()],
+            slice: copy.as_ref().map_or_else(|| &*base_slices[&run.get_lock_key()], |(slice, _)| slice),
             prg: &run.version.prg,
             overlays: difference.list_overlays(run.slice_index),
             keys: run.keys,

@@ -190,8 +190,14 @@ fn every_version_stays_exact_while_another_thread_rebases_its_table() {
         };
         std::thread::scope(|scope| {
             let versions = &versions;
-            let rebase = move |&index: &usize| _ = versions[index].rebase_table(true).unwrap();
-            let thread = scope.spawn(move || [3, 0, 2, 1, 3, 1].iter().cycle().take(24).for_each(rebase));
+            // Every second rebase follows a new copy of one slice, which the later rebases keep.
+            let rebase = move |(round, &index): (usize, &usize)| {
+                if round % 2 == 1 {
+                    versions[3 - index].create_copy(round / 2 % versions[0].table.slices.len()).unwrap();
+                }
+                versions[index].rebase_table(true).unwrap();
+            };
+            let thread = scope.spawn(move || [3, 0, 2, 1, 3, 1].iter().cycle().take(24).enumerate().for_each(rebase));
             while !thread.is_finished() {
                 (0..copies[0].len()).for_each(assert_exact);
             }
@@ -227,7 +233,7 @@ fn base_follows_the_median_client_and_frees_the_steps_behind_it() {
                 .zip(key_counts)
                 .for_each(|(version, &count)| _ = version.scanned_key_count.fetch_add(count, Ordering::Relaxed));
             assert!(maintenance.collect_result(now).is_none());
-            maintenance.start_job(now, held, held);
+            maintenance.start_job(now, held, held, 0, false);
         }
         held[0].table.get_base().id.number
     };
@@ -239,6 +245,37 @@ fn base_follows_the_median_client_and_frees_the_steps_behind_it() {
     assert_eq!(run_ticks(&held, &[0, 0, 10_000]), 4);
     held[0].table.verify_all_leaves().unwrap();
     fixture.assert_files_hold_list();
+}
+
+#[test]
+fn distant_version_has_copies_within_the_limit_until_the_base_has_followed_its_last_clients() {
+    let mut fixture = Fixture::new(true);
+    let mut held = vec![fixture.create_table()];
+    for addition_count in [2500, 2500, 2500, 1] {
+        let diff = fixture.publish_version(addition_count);
+        held.push(fixture.derive_version(held.last().unwrap(), &diff).unwrap());
+    }
+    let (table, executor, mut now) = (Arc::clone(&held[0].table), Arc::new(InlineExecutor), Time::default());
+    let writer = FileWriter::new(fixture.files.clone(), Arc::default(), executor.clone());
+    let mut maintenance = Maintenance::new(writer, create_throttle(), executor, 1.0, now);
+    // Returns the base and the copies after five seconds with the keys of the first and the last version in each tick.
+    let mut run_ticks = |key_counts: [u64; 2], copy_limit, is_transferring| {
+        for _ in 0..50 {
+            now += Duration::from_millis(100);
+            for (index, count) in [0, 4].into_iter().zip(key_counts) {
+                held[index].scanned_key_count.fetch_add(count, Ordering::Relaxed);
+            }
+            assert!(maintenance.collect_result(now).is_none());
+            maintenance.start_job(now, &held, &held, copy_limit, is_transferring);
+        }
+        (table.get_base().id.number, (0..table.slices.len()).filter(|&index| table.has_copy(index)).count())
+    };
+    assert_eq!(run_ticks([10_000, 0], 3, true), (1, 0));
+    assert_eq!(run_ticks([10_000, 0], 3, false), (1, 3));
+    let step_counts = held.iter().map(|version| version.find_nearer_copy(0).map(|(_, steps)| steps.0.len()));
+    assert_eq!(Vec::from_iter(step_counts), [None, None, Some(2), Some(1), Some(0)]);
+    assert_eq!(run_ticks([100, 10_000], 2, false), (1, 2));
+    assert_eq!(run_ticks([0, 10_000], 2, false), (5, 0));
 }
 
 #[test]

@@ -3,7 +3,7 @@
 use anyhow::Result;
 use blindlist_protocol::Role;
 use blindlist_scan::SliceSpec;
-use blindlist_server::{get_diff_size_limit, get_overlay_size_limit, list_slice_specs};
+use blindlist_server::{get_copy_size_limit, get_diff_size_limit, get_overlay_size_limit, list_slice_specs};
 use serde::Serialize;
 
 use super::layout::Layout;
@@ -52,7 +52,12 @@ impl MemoryBounds {
         // One slice is in memory twice while it is downloaded or saved.
         let held_bytes = slice_bytes + get_overlay_size_limit(slice_bytes) + specs[0].encoded_size();
         let worker_bytes = PROCESS_BYTES + held_bytes as f64 + WORKER_UPDATE_MEMORY_FACTOR * slice_bytes as f64;
-        let worker = MemoryBound::new(worker_bytes, slice_bytes as f64);
+        let mut worker = MemoryBound::new(worker_bytes, slice_bytes as f64);
+        // Copies fill the room beside the overlays, and yield to a second table.
+        if settings.get_assignment().is_pool() && generation.get_stripe_count() > 1 {
+            worker.updates +=
+                get_copy_size_limit(slice_bytes).saturating_sub(get_overlay_size_limit(slice_bytes)) as f64;
+        }
         let frontend = PROCESS_BYTES + FRONTEND_BYTES_PER_LEASE * f64::from(settings.leases_per_group);
         let [updates, resize] = [worker.updates, worker.resize].map(|worker| {
             layout.count_machine_nodes(Role::Worker) * worker + layout.count_machine_nodes(Role::Frontend) * frontend
