@@ -16,7 +16,7 @@ pub struct LayoutCosts {
     link_slot_size: f64,
     /// The row bytes that a CPU scans in a second, relative to whole records. It converts `--scan-rate` to the other layout.
     pub relative_scan_rate: f64,
-    /// The share of its scan rate that a worker keeps while clients use several versions. journal/planned-topology.md has the run.
+    /// The share of its scan rate that a worker keeps at worst through three large updates. journal/full-size-runs.md has the run.
     mixed_version_efficiency: f64,
     /// The memory of a store's table with its placement, trees and prefilter, in units of its rows.
     pub table_memory_factor: f64,
@@ -36,7 +36,7 @@ const STRIPED_COSTS: LayoutCosts = LayoutCosts {
     link_seconds_per_slot: 1.28e-6,
     link_slot_size: 640.0,
     relative_scan_rate: 0.8,
-    mixed_version_efficiency: 0.87,
+    mixed_version_efficiency: 0.8,
     table_memory_factor: 1.4,
 };
 
