@@ -241,9 +241,15 @@ def search_levels(deployment: Deployment, previous: dict[int, bool], results: di
         level = choose_level(results, max(len(results), 2 if None in find_bracket(previous) else 1), level)
 
 
+def exit_once(*_: object) -> None:
+    """`timeout` sends SIGTERM to its child and again to the process group. The second must not abort the cleanup."""
+    signal.signal(signal.SIGTERM, lambda *_: None)
+    sys.exit("terminated")
+
+
 def main() -> None:
     options, results = parse_options(), dict[int, bool]()
-    signal.signal(signal.SIGTERM, lambda *_: sys.exit("terminated"))
+    signal.signal(signal.SIGTERM, exit_once)
     has_history = options.history and options.history.exists()
     previous = dict(json.loads(options.history.read_text())) if has_history else {}
     with tempfile.TemporaryDirectory() as directory:
