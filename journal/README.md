@@ -364,6 +364,7 @@ A bug file is listed under the decision that it concerns, or under the one that 
 - [The planned topology](planned-topology.md)
 - [The gains of release 0.3.0](gains-0.3.0.md)
 - [Large updates, refills and a resize at full size](full-size-runs.md)
+- [The load that a pool holds through large updates, against dade355c](update-capacity.md)
 
 ## Independent checks
 
