@@ -77,7 +77,7 @@ An idle worker's CPU time rose from 1.6% to 2.9% of a CPU, and that of a store w
 
 ## What remains
 
-- No run at 16M records has measured these changes.
+- [The runs at 16M records](full-size-runs.md) meet the required times, but not the aims.
 - Only new tables are offered. A patch that takes a lane over 300 s, which needs about a million changes with the planned lanes, still waits as a proposal.
 - A small publication still waits behind a new table, for about 300 s with the planned lanes.
 - A worker's memory through large updates was not bounded, and did not fall afterwards. [That is fixed since](worker-versions.md).

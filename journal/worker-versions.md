@@ -1,7 +1,8 @@
 # How a worker holds several versions
 
-**Result.** Three large updates take a worker to 1.44 times its idle memory instead of over 3.2, within a bound that it enforces, and its table threads need half the CPU time.
-**The speed target is missed:** through those updates a worker keeps 84 to 89% of its speed with one version, where 93% were required. A second table is no faster.
+**Result.** With shared overlays alone, three large updates take a worker to 1.44 times its idle memory instead of over 3.2, within a bound that it enforces, and its table threads need half the CPU time.
+At full size that gained no capacity, so [copies of slices](#copies-for-the-worst-minute) were added, for 2.25 times the idle memory.
+**The speed target is missed:** through those updates a worker keeps 84 to 93% of its speed with one version, where 93% were required.
 
 ## The problem
 
@@ -67,14 +68,32 @@ The newest three versions always stay live, so their steps are freed only after 
 - An overlay of 3 MB took two huge pages, so those seven updates peaked at 848 MB. The end of a buffer now has small pages.
 - Two runs were not overloaded, and showed 99% for every design. A worker here exceeds the rate of `bench scan` that was measured a minute earlier.
 
+## Copies for the worst minute
+
+The mean speed chose the design above, but the worst 30 s decide the capacity, since a worker queues only about a second. In [the run at full size](full-size-runs.md), clients formed two groups three large steps apart.
+The pool then fell from 24,600 to 17,000 slots/s: about 13% as soon as any key crossed the three overlays, the rest with the share of such keys, and with three rebases at the moment when both groups were equal.
+
+| Option | Result |
+|---|---|
+| Merge the steps between the two groups into one overlay | Not built. It would win mainly because this workload's updates cancel. Independent updates keep their rows, and any client on a version between keeps the single overlays in use |
+| Rebase earlier or later, or at different times on each worker | Not built. By count it gains 2%, since every base costs the same when the groups are equal |
+| `second_table.patch` | It copies at the first large step, where an overlay is as cheap, and the later steps are overlays on the copy |
+| **Copy slices for the newest version once it is about two large steps from the base** (`slice_copies.rs`) | At 20,000 slots/s, 98.75% on time instead of 96.2%, and the worst 15 s have 19,400 slots/s instead of 17,100. One run each, on the same machines |
+
+Each key uses the base or the copy, whichever is fewer overlay bytes away. A copy is made once, when no patch is in transfer. The base stays until its last clients have left, and then follows, which drops the copies.
+Versions, files and the limit of the overlays know nothing of them, so a resize or another update takes their memory at any time.
+
+Overlays and copies together are limited to 1.25 tables, for the required peak of 2.3 times the idle size. After three updates that leaves two or three of 16 slices without a copy, which by count costs 4 to 8% of the speed.
+`plan`'s bound for a worker rises from 12.1 to 14.8 GB. Whole records and coded cells get no copies: that was not measured again. The copies were not measured with small workers either, where a copy's thread weighs more.
+
 ## What stands in the way
 
 - A large step costs 6 to 9% of each key that crosses it, and 2 to 4% of a pass if any key does ([scan-phases](scan-phases.md)). With three steps and a mean distance of one, that is 12 to 21%.
 - Giving the older versions to one of the two batches, and the newer ones to the other, would halve the fixed part. It is not built.
 - Only routing each version to the workers whose base it is would remove the rest. That needs a control loop across the pool.
 - The batch limit is not the cause of the gap to `bench scan`. A full batch of 6,144 keys rotates in about 0.5 s, and on Zen 3 a worker reached about 90% of that rate with its links on the same CPUs. At full size the scan had 6 of a machine's 8 vCPUs.
-- A machine of the 40M plan with a store is bounded at 40 GB instead of 51, not 32: the store has 20 GB, and six frontends 6.
-- No run has 16M records, or measures coded cells with several versions. The wait at the limit has only a unit test.
+- A machine of the 40M plan with a store is bounded at 42 GB instead of 51, not 32: the store has 20 GB, and the frontends 5.
+- No run measures coded cells with several versions. The wait at the limit has only a unit test.
 
 **Tests.** In `worker/table/tests.rs`: `base_follows_the_median_client_and_frees_the_steps_behind_it`, which replaces the test of the copy, `overlays_beyond_their_limit_*` and `patch_file_with_several_versions_loads`.
-Also `overlays_yield_the_differences_of_their_patches` and `patch_ends_where_medium_versions_add_up_to_a_large_change`.
+Also `distant_version_has_copies_*`, `overlays_yield_the_differences_of_their_patches` and `patch_ends_where_medium_versions_add_up_to_a_large_change`.
