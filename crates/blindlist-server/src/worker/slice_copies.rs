@@ -5,6 +5,7 @@
 //! scrub covers it: probes and clients detect a fault in it, and nothing is derived from it.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use blindlist_protocol::VersionId;
 use blindlist_scan::Slice;
@@ -54,5 +55,8 @@ pub(super) fn select_slice_to_copy(newest: &VersionSlices, allowed_count: usize)
     let (table, difference) = (&newest.table, newest.get_difference());
     let min_size = table.format.get_encoded_size() / MIN_OVERLAY_SIZE_DIVISOR;
     let is_distant = difference.is_large() && difference.get_memory_size() > min_size;
-    (0..allowed_count.min(table.format.specs.len())).find(|&index| is_distant && !table.has_copy(index))
+    if !is_distant || newest.has_copy_failed.load(Ordering::Relaxed) {
+        return None;
+    }
+    (0..allowed_count.min(table.format.specs.len())).find(|&index| !table.has_copy(index))
 }

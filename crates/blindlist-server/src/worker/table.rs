@@ -3,7 +3,7 @@
 //! The scan job only reads a [`Table`]. Everything else runs in jobs of one executor, so nothing races a rebase.
 
 use std::collections::BTreeMap;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, RwLock, RwLockReadGuard, Weak};
 
 use blindlist_dpf::Prg;
@@ -57,6 +57,8 @@ pub(super) struct VersionSlices {
     /// each under the lock of its slice.
     differences: Vec<Mutex<Difference>>,
     scanned_key_count: AtomicU64,
+    /// Set once a copy has lacked memory, so that it is not tried again.
+    pub has_copy_failed: AtomicBool,
 }
 
 /// One slice of one version. No rebase changes the slice while this exists.
@@ -147,6 +149,7 @@ impl Table {
             manifest: label.manifest,
             differences: self.slices.iter().map(|_| Mutex::new(difference.clone())).collect(),
             scanned_key_count: AtomicU64::new(0),
+            has_copy_failed: AtomicBool::new(false),
         });
         let mut versions = lock(&self.versions);
         versions.retain(|version| version.strong_count() > 0);
@@ -222,7 +225,8 @@ impl VersionSlices {
     pub fn create_copy(&self, slice_index: usize) -> Result<(), TableError> {
         let (view, mut patch) = (self.read_slice(slice_index), Vec::new());
         encode_overlay_patch(&view.slice.spec(), &view.difference.list_overlays(slice_index), &mut patch);
-        let slice = Arc::new(view.slice.with_patch(&patch)?);
+        let slice = view.slice.with_patch(&patch).inspect_err(|_| self.has_copy_failed.store(true, Ordering::Relaxed));
+        let slice = Arc::new(slice?);
         *lock(&self.table.copies[slice_index]) =
             Some(SliceCopy { version: self.id, slice, difference: view.difference });
         Ok(())

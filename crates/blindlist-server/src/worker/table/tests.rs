@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use blindlist_dpf::get_key_size;
 use blindlist_protocol::messages::control::SliceAssignment;
-use blindlist_protocol::{ByteArray, Deployment, DeploymentSpec, Digest, Profile, Trust, encode};
+use blindlist_protocol::{ByteArray, Deployment, DeploymentSpec, Digest, Profile, TableLayout, Trust, encode};
 use blindlist_runtime::simulation::SimulatedDisk;
 use blindlist_runtime::{Disk, InlineExecutor, Random, SeededRandom, Time};
 use blindlist_scan::{encode_slice, encode_slice_patch};
@@ -15,6 +15,7 @@ use crate::slice_object::SliceObject;
 use crate::worker::file_writer::FileWriter;
 use crate::worker::held_versions::{HeldVersions, get_overlay_size_limit};
 use crate::worker::maintenance::Maintenance;
+use crate::worker::slice_copies::count_allowed_copies;
 use crate::worker::slices::SliceSet;
 use crate::worker::table_files::{StoredTable, TableFiles, compress_slice};
 use crate::worker::table_format::TableFormats;
@@ -190,12 +191,14 @@ fn every_version_stays_exact_while_another_thread_rebases_its_table() {
         };
         std::thread::scope(|scope| {
             let versions = &versions;
-            // Every second rebase follows a new copy of one slice, which the later rebases keep.
             let rebase = move |(round, &index): (usize, &usize)| {
-                if round % 2 == 1 {
-                    versions[3 - index].create_copy(round / 2 % versions[0].table.slices.len()).unwrap();
-                }
+                let (table, slice_indices) = (&versions[0].table, 0..versions[0].table.slices.len());
+                slice_indices
+                    .clone()
+                    .for_each(|slice_index| versions[(index + 1) % 4].create_copy(slice_index).unwrap());
                 versions[index].rebase_table(true).unwrap();
+                slice_indices
+                    .for_each(|slice_index| _ = table.take_copy_if(slice_index, |_| (round + slice_index) % 2 == 0));
             };
             let thread = scope.spawn(move || [3, 0, 2, 1, 3, 1].iter().cycle().take(24).enumerate().for_each(rebase));
             while !thread.is_finished() {
@@ -271,11 +274,27 @@ fn distant_version_has_copies_within_the_limit_until_the_base_has_followed_its_l
         (table.get_base().id.number, (0..table.slices.len()).filter(|&index| table.has_copy(index)).count())
     };
     assert_eq!(run_ticks([10_000, 0], 3, true), (1, 0));
+    held[4].has_copy_failed.store(true, Ordering::Relaxed);
+    assert_eq!(run_ticks([10_000, 0], 3, false), (1, 0));
+    held[4].has_copy_failed.store(false, Ordering::Relaxed);
     assert_eq!(run_ticks([10_000, 0], 3, false), (1, 3));
     let step_counts = held.iter().map(|version| version.find_nearer_copy(0).map(|(_, steps)| steps.0.len()));
     assert_eq!(Vec::from_iter(step_counts), [None, None, Some(2), Some(1), Some(0)]);
     assert_eq!(run_ticks([100, 10_000], 2, false), (1, 2));
     assert_eq!(run_ticks([0, 10_000], 2, false), (5, 0));
+}
+
+#[test]
+fn only_stripes_of_a_pool_get_copies_and_only_beside_the_overlays() {
+    let fixture = Fixture::new(true);
+    assert_eq!(count_allowed_copies(&fixture.format, 0), 0);
+    let layout = TableLayout { geometry: fixture.format.get_geometry(), stripe_count: 4 };
+    let specs = crate::list_slice_specs(layout, &fixture.deployment.topologies[0].settings, 0).unwrap();
+    let format = TableFormat { specs, ..fixture.format };
+    let table_size = format.get_encoded_size();
+    let counts = [0.4, 0.7, 1.2, 2.0].map(|share| count_allowed_copies(&format, (share * table_size as f64) as usize));
+    assert_eq!(counts, [13, 8, 0, 0]);
+    assert_eq!(count_allowed_copies(&TableFormat { has_whole_rows: false, ..format }, 0), 0);
 }
 
 #[test]
