@@ -187,6 +187,9 @@ check_planted_bug wrong-suspected-type blindlist-table/src/prefilter/format.rs \
     every_seed_keeps 'was suspected of another threat'
 
 test_target=(--test lookup_path)
+check_planted_bug keys-of-dead-worker-never-repeated blindlist-server/src/frontend/workers/pool.rs \
+    '} else if routed.is_repeatable' '} else if false' \
+    keys_of_a_killed_worker_go_to_others '0 passed; 1 failed'
 check_planted_bug adoption-by-lease-index blindlist-server/src/frontend/clients/slots.rs \
     'self.tagger.is_owner(holder.ticket_id, address)' 'true' \
     share_never_reaches '0 passed; 2 failed'

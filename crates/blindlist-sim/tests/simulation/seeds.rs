@@ -98,6 +98,20 @@ fn known_issue_frontend_interrupts_its_responses_after_a_long_suspend() {
     assert!(violation.message.contains("b-frontend-1 stopped responding"), "{violation:?}");
 }
 
+/// Expected failures, which journal/bug-3570-four-failing-seeds.md describes.
+#[test]
+fn known_issue_3570_seeds_interrupt_responses_or_refuse_a_lookup() {
+    for (seed, expected) in [
+        (700_898, "a-frontend-1 stopped responding"),
+        (701_312, "service_full"),
+        (701_378, "to an admitted client"),
+        (703_130, "to an admitted client"),
+    ] {
+        let violation = run_seed(seed).unwrap_err();
+        assert!(violation.message.contains(expected), "{violation:?}");
+    }
+}
+
 /// A store's file is corrupted after a restore has moved it out of the store's history.
 #[test]
 fn corrupt_file_of_an_abandoned_history_needs_no_repair() {

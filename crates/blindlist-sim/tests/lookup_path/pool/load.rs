@@ -47,6 +47,7 @@ fn clients_verify_nine_tenths_of_the_capacity_at_one_and_a_half_times_that_load(
     let mut pool = Pool::start(PoolParameters::new(&SPEEDS, 1.5 * CAPACITY_FRACTION), 2);
     // Keys move only while the load rises, until every worker is behind.
     let repeated_count = pool.count_repeated_keys();
+    assert!(repeated_count <= 200, "repeated_count={repeated_count}");
     let outcomes = pool.run_for(3 * TICK);
     let capacity = CAPACITY_FRACTION * SPEEDS.iter().sum::<f64>() * 3.0 * TICK.as_secs_f64();
     assert!(outcomes.on_time_count as f64 >= 0.9 * capacity, "{outcomes:?} with capacity {capacity}");
