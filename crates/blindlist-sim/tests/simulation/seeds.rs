@@ -106,6 +106,7 @@ fn known_issue_3570_seeds_interrupt_responses_or_refuse_a_lookup() {
         (701_312, "service_full"),
         (701_378, "to an admitted client"),
         (703_130, "to an admitted client"),
+        (704_400, "service_full"),
     ] {
         let violation = run_seed(seed).unwrap_err();
         assert!(violation.message.contains(expected), "{violation:?}");
