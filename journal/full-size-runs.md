@@ -61,7 +61,7 @@ The bursts are in their order, and each ran once. Steal time is that of the wors
 | Shared overlays | 17,000 | **99.44%** | 24,700 and 24,600; 20,900 and 21,200; 17,000 | 4% | 8.2 |
 | With copies | 20,000 | **98.75%** | 24,800 and 23,800; 21,400 and 20,700; 19,400 | 4% | 12.6 |
 | With copies | 18,500 | 100% | 21,900 and 22,900; 20,500 and 21,500; 19,200 | 4% | 12.6 |
-| dade355c | 15,750 | 99.998% of the sent | 25,100 and 27,900; about 20,500 and 21,200; 18,600 | 3 to 26% | 16.1 |
+| dade355c | 15,750 | 99.998% of the sent | 25,100 and 27,900; 20,800 and 21,300; 18,600 | 3 to 26% | 16.1 |
 
 **The highest load that passed is 1.17 times that of dade355c, and the brackets allow 1.09 to 1.27. The target of 1.25 is not shown.** The cause of dade355c's collapse at 17,000 was not traced, and its steal time rose then.
 Without the copies the new worker failed at the same load, which agrees with [the runs on one Zen 3 machine](update-capacity.md). Those were not repeated with copies.
@@ -73,7 +73,7 @@ Without the copies the new worker failed at the same load, which agrees with [th
 | A small publication behind three large ones, until all workers hold it | 140 to 149 s | 38 s | 29 and 30 s |
 | A worker's peak memory, against 5.6 to 6.0 GB idle | 2.7 to 2.8 times | 2.3 times | 2.25 times |
 | Its memory five minutes later | 1.6 times | 1.15 times | 1.01 times, measured without copies |
-| `plan`'s saturation against the highest load that passed | 20,000 against 15,750 | Within 10%, not above | 18,300 against 18,500, by a fit |
+| `plan`'s saturation against the highest load that passed | 19,900 against 15,750 | Within 10%, not above | 18,300 against 18,500, by a fit |
 
 The 94% is against a slow moment before that burst. Only c0179698 had the test of a slow worker, at 17,000 slots/s, or 69% of its `speed`. One worker of b was stopped for a half, two thirds and three quarters of 4 s, twice each, and for 200 ms in each of 30 seconds.
 Six of the seven cases lost no slot. **The second with a quarter of the speed lost 364,** which is 0.07% of its 30 s and 0.010% of all seven, against a target of under 0.01%.

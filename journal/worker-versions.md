@@ -2,7 +2,7 @@
 
 **Result.** With shared overlays alone, three large updates take a worker to 1.44 times its idle memory instead of over 3.2, within a bound that it enforces, and its table threads need half the CPU time.
 At full size that gained no capacity, so [copies of slices](#copies-for-the-worst-minute) were added, for 2.25 times the idle memory.
-**The speed target is missed:** through those updates a worker keeps 84 to 93% of its speed with one version, where 93% were required.
+**The speed target is missed:** through those updates a worker keeps 84 to 94% of its speed with one version, where 93% were required.
 
 ## The problem
 
