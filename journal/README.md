@@ -46,7 +46,7 @@ A bug file is listed under the decision that it concerns, or under the one that 
 - [How a worker holds several versions](worker-versions.md)
   - Bugs: [3510](bug-3510-worker-keeps-memory.md)
 - [Compact patches](compact-patches.md)
-- Seeds that fail: bug [3570](bug-3570-four-failing-seeds.md)
+- Seeds that fail: bugs [3570](bug-3570-four-failing-seeds.md) and [3571](bug-3571-refusals-after-restart-in-slow-transfers.md)
 - Coded cells in overload and their CPU time: bugs [3540](bug-3540-coded-cells-collapse.md) and [3541](bug-3541-cpu-time-of-coded-profiles.md)
 - [A slot that survives the network](located-slots.md)
 - [One or two frontends per client](frontends-per-client.md)

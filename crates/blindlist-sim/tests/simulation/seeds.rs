@@ -113,6 +113,13 @@ fn known_issue_3570_seeds_interrupt_responses_or_refuse_a_lookup() {
     }
 }
 
+/// Expected failure, which journal/bug-3571-refusals-after-restart-in-slow-transfers.md describes.
+#[test]
+fn known_issue_3571_restart_of_all_stores_before_slow_transfers_causes_refusals() {
+    let violation = run_seed(1_000_701_236).unwrap_err();
+    assert!(violation.message.contains("no_fresh_version"), "{violation:?}");
+}
+
 /// A store's file is corrupted after a restore has moved it out of the store's history.
 #[test]
 fn corrupt_file_of_an_abandoned_history_needs_no_repair() {
